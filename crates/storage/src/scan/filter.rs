@@ -26,6 +26,7 @@ use crate::prefetch::prefetch;
 use crate::search::guess;
 use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection, overlap};
+use crate::stored::reads::{BLOOMS, DIRECTORY, Epoch};
 use crate::stored::slots::{Columns, Wanted};
 use crate::stored::{Group, Segment};
 use crate::tally::Tally;
@@ -38,7 +39,9 @@ const ZONED_ROWS_MIN: usize = 256;
 
 pub(super) struct Filter {
     /// Empty until [`Filter::want`].
-    wanted: Wanted,
+    pub wanted: Wanted,
+    /// The cache's, as it was when the scan last got its thread.
+    pub epoch: Epoch,
     pub definitions: Definitions,
     /// The first column that segments are sorted by. The odd one that is not is checked row by row.
     sorted_by: Option<usize>,
@@ -101,6 +104,7 @@ impl Filter {
     pub fn new(sorted_by: Option<usize>, scan: &Scan) -> Filter {
         let mut filter = Filter {
             wanted: Wanted::default(),
+            epoch: Epoch::default(),
             definitions: Definitions::of(scan),
             sorted_by,
             search: None,
@@ -297,7 +301,7 @@ impl Filter {
                 return false;
             };
             let is_absent = !keys.iter().any(|key| bloom.may_hold(*key));
-            is_absent.then(|| group.slots.touch_blooms()).is_some()
+            is_absent.then(|| group.slots.reads.count(BLOOMS, self.epoch)).is_some()
         })
     }
 
@@ -357,10 +361,10 @@ impl Filter {
             };
             match cached {
                 Some(columns) if columns.directory().is_some_and(|it| !self.may_match(it, true)) => {
-                    group.slots.touch_directory()
+                    group.slots.reads.count(DIRECTORY, self.epoch)
                 }
                 Some(mut columns) => {
-                    group.slots.touch_all(&self.wanted);
+                    group.slots.reads.count(self.wanted.counters, self.epoch);
                     columns.beside = self.besides.of(part.segment.serial, index);
                     visits.push(self.visit(part, group, columns))
                 }

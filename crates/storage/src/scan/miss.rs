@@ -26,15 +26,16 @@ use super::filter::{Filter, Visit};
 use crate::Part;
 use crate::batches::{Batches, Selected};
 use crate::bloom::Bloom;
-use crate::decoded::{Decoded, in_table};
+use crate::decoded::{Decoded, in_table, is_presence};
 use crate::disk::{DiskAccount, Reply};
 use crate::log::{LastOpened, Place};
 use crate::segment::directory::Directory;
 use crate::segment::{Form, Located};
 use crate::select::{Rows, Selection, overlap};
 use crate::stored::Segment;
-use crate::stored::cache::{Cache, Draws};
+use crate::stored::cache::{Admission, Cache, Draws};
 use crate::stored::pages::Pages;
+use crate::stored::reads::{DIRECTORY, counter_of};
 use crate::tally::Tally;
 
 /// Buffers are kept from one miss to the next up to this much.
@@ -69,6 +70,8 @@ pub(super) struct Miss {
     pages: Pages,
     /// Each with the pages that it brings, or with none if it brings the directory.
     replies: Vec<(Option<Range<usize>>, Reply)>,
+    /// Of the columns that it has needed.
+    counters: u64,
     /// None until the directory has been seen.
     progress: Option<Progress>,
     /// While it waits: what it has decoded, and the picks of its rows.
@@ -78,8 +81,7 @@ pub(super) struct Miss {
 struct Progress {
     rows: Selection,
     is_exact: bool,
-    /// Its columns go into the cache, and so are decoded whole.
-    is_admitted: bool,
+    admission: Admission,
     is_narrowed: bool,
     /// By their numbers.
     checks_made: SmallVec<[usize; 4]>,
@@ -92,7 +94,8 @@ struct Step<'a> {
     directory: &'a Directory,
     pages: &'a mut Pages,
     replies: &'a mut Vec<(Option<Range<usize>>, Reply)>,
-    is_admitted: bool,
+    counters: &'a mut u64,
+    admission: Admission,
 }
 
 impl Reader {
@@ -214,8 +217,8 @@ impl Miss {
             return Poll::Ready(Ok(()));
         }
         if let (Located::At(extent), None) = (&group.directory, &self.directory) {
-            group.slots.touch_directory();
-            self.directory = columns.shared_directory();
+            self.directory =
+                columns.shared_directory().inspect(|_| group.slots.reads.count(DIRECTORY, filter.epoch));
             if self.directory.is_none() {
                 drop(columns);
                 let read = reader.read(&segment.place.lock(), extent.range());
@@ -235,12 +238,15 @@ impl Miss {
                 let rows = overlap(filter.fenced(part, group, directory), self.indexed_rows.clone());
                 filter.begin_window();
                 let bytes = filter.share_of(segment, segment.arrow_bytes) as usize;
-                let is_admitted =
-                    reader.cache.admits(segment, (rows.len(), group.rows), bytes, &mut reader.draws);
+                let admission = reader.cache.admits(
+                    (segment, group, directory),
+                    (&filter.wanted, rows.len(), bytes),
+                    (&mut reader.draws, filter.epoch),
+                );
                 Progress {
                     rows: Selection::of(rows),
                     is_exact: true,
-                    is_admitted,
+                    admission,
                     is_narrowed: false,
                     checks_made: SmallVec::new(),
                 }
@@ -256,8 +262,9 @@ impl Miss {
 
         columns.beside = filter.besides.of(part.segment.serial, self.group);
         let mut visit = Visit::new(part, group, columns.with_own(own), progress.rows.clone());
-        let (pages, replies, is_admitted) = (&mut self.pages, &mut self.replies, progress.is_admitted);
-        let mut step = Step { reader, segment, directory, pages, replies, is_admitted };
+        let (pages, replies, counters, admission) =
+            (&mut self.pages, &mut self.replies, &mut self.counters, progress.admission);
+        let mut step = Step { reader, segment, directory, pages, replies, counters, admission };
         let Poll::Ready(lacked_keys) = step.select_and_copy(&mut visit, &mut progress, filter, batches)?
         else {
             self.progress = Some(Progress { rows: visit.selected.rows, ..progress });
@@ -265,19 +272,24 @@ impl Miss {
             return Poll::Pending;
         };
 
+        if admission.is_counted {
+            group.slots.reads.count(self.counters, filter.epoch);
+        }
         let Reader { cache, spare_columns, .. } = reader;
         // While the cache has room, the column itself is better: it also serves the lookups that find something.
-        let wants_bloom = || !is_admitted || !cache.has_room(visit.selected.columns.own_bytes());
+        let wants_bloom = || !admission.has_room || !cache.has_room(visit.selected.columns.own_bytes());
         let bloom = lacked_keys.filter(|_| wants_bloom()).and_then(|column| new_bloom(&visit, column));
         let mut decoded = visit.selected.columns.into_own();
-        match (bloom, is_admitted) {
-            (Some((column, bloom)), _) => cache.insert_bloom(segment, self.group, column, bloom),
-            (None, true) => {
-                // What an added column has in older rows depends on a definition that may yet be rolled back.
-                decoded.retain(|(column, _)| in_table(*column) < directory.chunks.len());
-                cache.insert(segment, self.group, take(&mut decoded))
-            }
-            (None, false) => {}
+        // What an added column has in older rows depends on a definition that may yet be rolled back.
+        decoded.retain(|(column, own)| {
+            admission.counters & counter_of(*column) != 0
+                && in_table(*column) < directory.chunks.len()
+                && own.is_whole(group.rows)
+        });
+        match bloom {
+            Some((column, bloom)) => cache.insert_bloom(segment, self.group, column, bloom),
+            None if decoded.is_empty() => {}
+            None => cache.insert(segment, self.group, take(&mut decoded)),
         }
         decoded.clear();
         *spare_columns = decoded;
@@ -296,7 +308,7 @@ impl Step<'_> {
         batches: &mut Batches,
     ) -> Poll<Result<Option<usize>>> {
         // Unless its column is wanted in the cache, a test that every row passes needs none.
-        let skips = !self.is_admitted;
+        let skips = !self.admission.has_room;
         if !progress.is_narrowed && visit.rows() > 0 {
             let searched = filter
                 .searched_column()
@@ -369,15 +381,14 @@ impl Step<'_> {
         columns: impl Iterator<Item = usize> + Clone,
     ) -> Poll<Result<()>> {
         let Step { segment, directory, .. } = *self;
-        let rows = if self.is_admitted {
-            Rows::Run(0..visit.group.rows)
-        } else {
-            visit.selected.rows.hull(&filter.picks)
-        };
         let is_stored = |column: usize| in_table(column) < directory.chunks.len();
         let lacking = columns
             .clone()
             .filter(|column| is_stored(*column) && visit.selected.columns.find(*column).is_none());
+        let rows = match lacking.clone().any(|column| self.admission.counters & counter_of(column) != 0) {
+            true => Rows::Run(0..visit.group.rows),
+            false => visit.selected.rows.hull(&filter.picks),
+        };
         for run in self.pages.lacking(segment.form, directory, lacking, &rows) {
             let range = directory.bytes_of(run.clone());
             self.reader.tally.add((range.end - range.start) as usize)?;
@@ -406,8 +417,9 @@ impl Step<'_> {
                 self.reader.tally.add(decoded.bytes().saturating_sub(text_bytes))?;
                 visit.selected.columns.add(column, decoded);
             }
-            if self.is_admitted || visit.selected.columns.is_cached(column) {
-                visit.group.slots.touch(column);
+            // Where a zone stands in for a column, only its presence is loaded.
+            if !is_presence(column) || filter.wanted.columns().any(|own| own == column) {
+                *self.counters |= counter_of(column);
             }
         }
         Poll::Ready(Ok(()))

@@ -259,6 +259,7 @@ impl Reading {
         context: &mut Context,
     ) -> Poll<Result<()>> {
         self.settle()?;
+        self.filter.epoch = store.cache.epoch();
         if !self.is_looked_up {
             ready!(self.look_up(store, buckets, context));
         }

@@ -57,6 +57,12 @@ pub(crate) struct Fences {
     keys: Box<[i64]>,
 }
 
+impl Chunk {
+    pub fn is_compressed(&self) -> bool {
+        self.codec != Codec::None
+    }
+}
+
 impl Directory {
     pub fn bytes_of(&self, pages: Range<usize>) -> Range<u64> {
         let start_of = |page: usize| page.checked_sub(1).map_or(0, |before| self.pages[before].end_byte);

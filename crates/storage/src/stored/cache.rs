@@ -1,27 +1,37 @@
-//! Keeps what is in the row groups' [slots](super::slots) within a number of bytes: the CLOCK hand that evicts, and the
-//! policy that admits.
+//! Keeps what is in the row groups' [slots](super::slots) within a number of bytes: the hand that evicts, and the policy
+//! that admits.
 //!
-//! A full cache admits only one miss in so many (bimodal insertion). A column that dashboards keep reading is in
-//! after a few of them, while a scan of five years displaces a small part of what it reads.
+//! A column's *worth* is how often it was [read lately](super::reads), by what it costs to read again. The hand evicts what
+//! is worth no more than the *bar*, which rises while it finds nothing and falls when it does. A full cache admits only
+//! what is well above that. So a column that dashboards keep reading is in after a few of them, and a scan of five years
+//! displaces nothing (journal/cache-misses.md).
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use berth_types::hash::mix;
 use berth_types::{Code, ReplicaKey, Result};
 use parking_lot::Mutex;
 
-use super::Segment;
-use super::slots::{Cached, Slots};
+use super::reads::{BLOOMS, COUNT_MAX, DIRECTORY, Epoch, counter_of};
+use super::slots::{Cached, Slots, Wanted};
+use super::{Group, Segment};
 use crate::bloom::Bloom;
-use crate::decoded::{Days, Decoded};
+use crate::decoded::{Days, Decoded, in_table};
 use crate::disk::Disk;
 use crate::segment::Form;
-use crate::segment::directory::Directory;
+use crate::segment::directory::{Chunk, Directory};
 
-/// journal/cache-misses.md compares other rates.
-const ADMITS_ONE_IN: u64 = 32;
+/// An epoch lasts until so many times the cache's size has been read from files.
+const EPOCH_CAPACITIES: u64 = 4;
+/// Of one read of a column of bit-packed numbers.
+const READ_WORTH: u32 = 16;
+/// Of one that spares decompression, or a system call for a few bytes.
+const DEAR_READ_WORTH: u32 = 3 * READ_WORTH;
+const WORTH_MAX: u32 = COUNT_MAX * DEAR_READ_WORTH + READ_WORTH;
+/// With few misses an epoch lasts long, and full counts may be stale. So now and then one displaces another.
+const ADMITS_ONE_FULL_COUNT_IN: u64 = 32;
 /// As Arrow. Commits make such small segments, and dashboards want the newest rows most.
 const ALWAYS_ADMITTED_BYTES: u64 = 16 << 10;
 
@@ -38,12 +48,24 @@ pub(crate) struct Cache {
     /// Where a miss goes.
     pub disk: Arc<Disk>,
     readers: AtomicU64,
+    /// As it was in that epoch.
+    bar: (AtomicU32, AtomicU64),
     /// Exactly the row groups that have anything cached, each once.
     ring: Mutex<VecDeque<(Weak<Segment>, usize)>>,
 }
 
 /// One reader's random numbers. No two have the same, or a scan that repeats could admit the same row groups every time.
 pub(crate) struct Draws(u64);
+
+/// What a miss is to do for the cache.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Admission {
+    /// All its columns go in, even those that it could do without.
+    pub has_room: bool,
+    /// The counters of the columns that it is to decode whole, and insert.
+    pub counters: u64,
+    pub is_counted: bool,
+}
 
 /// Room that the cache gives up to a seal or a backup, until this is dropped.
 pub struct Loan {
@@ -88,6 +110,7 @@ impl Cache {
             row_bytes_max: u64::MAX.into(),
             disk,
             readers,
+            bar: Default::default(),
             ring,
         }
     }
@@ -109,21 +132,40 @@ impl Cache {
         Draws(self.readers.fetch_add(1, Relaxed) << 32)
     }
 
-    /// Whether a miss is to decode its columns whole, and insert them. It wants `rows_wanted` of a row group's `rows`, in
-    /// columns that would take about `bytes`.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.disk.read_bytes.load(Relaxed) / (EPOCH_CAPACITIES * self.capacity_bytes as u64).max(1))
+    }
+
+    fn bar(&self, Epoch(now): Epoch) -> u32 {
+        let halvings = now.saturating_sub(self.bar.1.load(Relaxed));
+        self.bar.0.load(Relaxed) >> halvings.min(31)
+    }
+
+    /// For a miss that wants so many `rows` of a row group, in columns that would take about `bytes`.
     pub fn admits(
         &self,
-        segment: &Segment,
-        (rows_wanted, rows): (usize, usize),
-        bytes: usize,
-        draws: &mut Draws,
-    ) -> bool {
+        (segment, group, directory): (&Segment, &Group, &Directory),
+        (wanted, rows, bytes): (&Wanted, usize, usize),
+        (draws, now): (&mut Draws, Epoch),
+    ) -> Admission {
+        if segment.arrow_bytes <= ALWAYS_ADMITTED_BYTES.min(self.capacity_bytes as u64)
+            || self.has_room(bytes)
+        {
+            return Admission { has_room: true, counters: u64::MAX, is_counted: true };
+        }
         draws.0 += 1;
         // The fewer rows are wanted, the less a hit would save, and the more it costs to decode them all.
-        segment.arrow_bytes <= ALWAYS_ADMITTED_BYTES.min(self.capacity_bytes as u64)
-            || self.has_room(bytes)
-            || bytes <= self.capacity_bytes
-                && mix(draws.0) % (ADMITS_ONE_IN * rows as u64) < rows_wanted as u64
+        let draw = mix(draws.0) % (ADMITS_ONE_FULL_COUNT_IN * group.rows as u64);
+        if bytes > self.capacity_bytes || draw % group.rows as u64 >= rows as u64 {
+            return Admission::default();
+        }
+        let (counts, bar) = (group.slots.reads.counts(now), self.bar(now));
+        let is_worth_it = |column: &usize| match counts.of(counter_of(*column)) {
+            COUNT_MAX if draw < rows as u64 => true,
+            count => count * read_worth(segment, Some(*column), Some(directory)) > bar + bar / 4,
+        };
+        let counters = wanted.columns().filter(is_worth_it).fold(0, |all, column| all | counter_of(column));
+        Admission { has_room: false, counters, is_counted: true }
     }
 
     /// Hold no row group's columns meanwhile, nor for any other insertion.
@@ -145,14 +187,14 @@ impl Cache {
 
     /// A Bloom filter is always admitted: it is small, and spares a whole column.
     pub fn insert_bloom(&self, segment: &Arc<Segment>, group: usize, column: usize, bloom: Bloom) {
-        segment.group(group).slots.touch_blooms();
+        segment.group(group).slots.reads.count(BLOOMS, self.epoch());
         self.change(segment, group, |cached| cached.add_bloom(column, bloom));
         self.evict();
     }
 
     /// So is a directory, which spares a wait for the disk.
     pub fn insert_directory(&self, segment: &Arc<Segment>, group: usize, directory: Arc<Directory>) {
-        segment.group(group).slots.touch_directory();
+        segment.group(group).slots.reads.count(DIRECTORY, self.epoch());
         self.change(segment, group, |cached| cached.add_directory(directory));
         self.evict();
     }
@@ -171,15 +213,24 @@ impl Cache {
         if self.has_room(0) {
             return;
         }
-        // Two turns of the hand clear everything that is not being read right now.
-        let steps = 2 * self.ring.lock().len();
+        // Enough for the bar to rise all the way, and to clear everything that is not being read right now.
+        let (steps, now) = (16 * self.ring.lock().len() + 256, self.epoch());
         for _ in (0..steps).take_while(|_| !self.has_room(0)) {
-            let Some((weak, group)) = self.ring.lock().pop_front() else { return };
+            let Some((weak, index)) = self.ring.lock().pop_front() else { return };
             let Some(segment) = weak.upgrade() else { continue };
-            let (freed_bytes, has_more) = segment.group(group).slots.sweep();
+            let group = segment.group(index);
+            let (counts, bar) = (group.slots.reads.counts(now), self.bar(now));
+            let (freed_bytes, has_more) = group.slots.sweep(|counter, column, directory| {
+                let each = read_worth(&segment, column, group.resident_directory().or(directory));
+                counts.of(counter) * each + READ_WORTH > bar
+            });
             self.uncharge(freed_bytes);
+            // It settles where one step in five evicts.
+            let next = if freed_bytes > 0 { bar - bar / 16 } else { WORTH_MAX.min(bar + bar / 64 + 1) };
+            self.bar.0.store(next, Relaxed);
+            self.bar.1.store(now.0, Relaxed);
             if has_more {
-                self.ring.lock().push_back((weak, group));
+                self.ring.lock().push_back((weak, index));
             }
         }
     }
@@ -198,5 +249,15 @@ impl Cache {
     /// While the cache has room the hand stands still, and would never meet the segments that are gone.
     pub fn forget_dropped(&self) {
         self.ring.lock().retain(|(segment, _)| segment.strong_count() > 0);
+    }
+}
+
+/// Of a column, or else of a directory or of Bloom filters.
+fn read_worth(segment: &Segment, column: Option<usize>, directory: Option<&Directory>) -> u32 {
+    let is_compressed =
+        |column| directory.and_then(|it| it.chunks.get(in_table(column))).is_some_and(Chunk::is_compressed);
+    match segment.arrow_bytes <= ALWAYS_ADMITTED_BYTES || column.is_none_or(is_compressed) {
+        true => DEAR_READ_WORTH,
+        false => READ_WORTH,
     }
 }

@@ -9,6 +9,7 @@
 pub(crate) mod cache;
 pub(crate) mod pages;
 pub(crate) mod picking;
+pub(crate) mod reads;
 pub(crate) mod slots;
 
 use std::cell::OnceCell;

@@ -13,6 +13,7 @@ use berth_types::Result;
 use berth_types::hash::mix;
 
 use super::pages::Pages;
+use super::reads::counter_of;
 use super::slots::Columns;
 use super::{Held, Segment};
 use crate::decoded::Decoded;
@@ -77,7 +78,7 @@ impl<'a> Picking<'a> {
         let slots = &self.segment.group(self.group).slots;
         let mut columns = slots.lock().with_own(std::mem::take(&mut self.decoded));
         if columns.is_cached(column) {
-            slots.touch(column);
+            slots.reads.count(counter_of(column), self.segment.cache.epoch());
         } else if columns.find(column).is_none() {
             let mut own = columns.into_own();
             own.push((column, read(self)?));

@@ -1,27 +1,21 @@
 //! What is cached of one row group. It hangs off the row group, so a hit looks nothing up.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use smallvec::SmallVec;
 
+use super::reads::{BLOOMS, DIRECTORY, Reads, counter_of};
 use crate::beside::Beside;
 use crate::bloom::Bloom;
 use crate::decoded::{Decoded, in_table, is_presence};
 use crate::prefetch::prefetch;
 use crate::segment::directory::Directory;
 
-/// Bits of [`Slots::recent_others`].
-const DIRECTORY: u64 = 1;
-const BLOOMS: u64 = 2;
-
 #[derive(Default)]
 pub(crate) struct Slots {
     cached: RwLock<Cached>,
-    /// What was read since the cache's hand last passed.
-    recent_columns: AtomicU64,
-    recent_others: AtomicU64,
+    pub reads: Reads,
 }
 
 #[derive(Default)]
@@ -51,7 +45,7 @@ pub(crate) struct Columns<'a> {
 #[derive(Default)]
 pub(crate) struct Wanted {
     ascending: SmallVec<[usize; 8]>,
-    mask: u64,
+    pub counters: u64,
 }
 
 fn bit(column: usize) -> u64 {
@@ -195,42 +189,27 @@ impl Slots {
         self.cached.write()
     }
 
-    /// Evicts what was not read lately. Returns the bytes that it has freed, and whether anything remains.
-    pub(super) fn sweep(&self) -> (usize, bool) {
+    /// Evicts all that does not `stay`, which is given a counter, the column if it is one, and any directory. Returns the
+    /// bytes that it has freed, and whether anything remains.
+    pub(super) fn sweep(
+        &self,
+        stays: impl Fn(u64, Option<usize>, Option<&Directory>) -> bool,
+    ) -> (usize, bool) {
         let Some(mut cached) = self.cached.try_write() else { return (0, true) };
-        let (columns, others) = (self.recent_columns.swap(0, Relaxed), self.recent_others.swap(0, Relaxed));
-        let before = cached.bytes();
-        cached.change_columns(|all| all.retain(|(column, _)| columns & bit(*column) != 0));
-        if others & BLOOMS == 0 {
-            cached.blooms = None;
+        let directory = cached.directory.clone();
+        let column_stays =
+            |(column, _): &(usize, _)| stays(counter_of(*column), Some(*column), directory.as_deref());
+        let blooms_go = cached.blooms.is_some() && !stays(BLOOMS, None, None);
+        if !cached.columns.is_empty() && !blooms_go && cached.columns.iter().all(column_stays) {
+            return (0, true);
         }
-        if others & DIRECTORY == 0 && cached.columns.is_empty() {
+        let before = cached.bytes();
+        cached.change_columns(|all| all.retain(column_stays));
+        cached.blooms.take_if(|_| blooms_go);
+        if cached.columns.is_empty() && !stays(DIRECTORY, None, None) {
             cached.directory = None;
         }
         (before - cached.bytes(), !cached.is_empty())
-    }
-
-    pub fn touch_all(&self, wanted: &Wanted) {
-        touch(&self.recent_columns, wanted.mask);
-    }
-
-    pub fn touch(&self, column: usize) {
-        touch(&self.recent_columns, bit(column));
-    }
-
-    pub fn touch_blooms(&self) {
-        touch(&self.recent_others, BLOOMS);
-    }
-
-    pub fn touch_directory(&self) {
-        touch(&self.recent_others, DIRECTORY);
-    }
-}
-
-/// It reads first, because a write would take the cache line from every other core.
-fn touch(recent: &AtomicU64, mask: u64) {
-    if recent.load(Relaxed) & mask != mask {
-        recent.fetch_or(mask, Relaxed);
     }
 }
 
@@ -239,7 +218,7 @@ impl Wanted {
         let mut ascending = SmallVec::from_iter(columns);
         ascending.sort_unstable();
         ascending.dedup();
-        Wanted { mask: ascending.iter().fold(0, |mask, &column| mask | bit(column)), ascending }
+        Wanted { counters: ascending.iter().fold(0, |all, &column| all | counter_of(column)), ascending }
     }
 
     pub fn columns(&self) -> impl ExactSizeIterator<Item = usize> {

@@ -427,19 +427,19 @@ fn a_string_is_found_in_a_large_dictionary_in_the_cache() {
     }
 }
 
-/// A cache that holds a fraction of one column, and 200,000 ids in no order.
+/// A cache that holds a fraction of one column, and 400,000 ids in no order.
 fn lookups(kind: ColumnType, id: impl Fn(u64) -> Value) {
     let directory = tempfile::tempdir().unwrap();
-    let store = Store::open(directory.path(), 500_000).unwrap();
+    let store = Store::open(directory.path(), 1_000_000).unwrap();
     let table = table(vec![Column::new("", kind).not_null(); 2], Vec::new());
     let bucket = |bucket: u32| {
         let rows: Vec<Row> =
-            (0..10_000).map(|row| vec![Some(id(hash::mix(u64::from(bucket) * 10_000 + row))); 2]).collect();
+            (0..20_000).map(|row| vec![Some(id(hash::mix(u64::from(bucket) * 20_000 + row))); 2]).collect();
         store_whole(&store, &table, bucket, &batch(&table, &Vec::from_iter(&rows)))
     };
     let heads: Vec<_> = (0..20).map(bucket).collect();
     let mut misses = Vec::new();
-    for row in (0..200_000).step_by(5003) {
+    for row in (0..400_000).step_by(10_007) {
         let (wanted, before) = (Bound::Included(id(hash::mix(row))), store.usage().cache_misses);
         let scan =
             scan_of(&table, vec![0, 1], vec![ColumnRange { column: 0, low: wanted.clone(), high: wanted }]);
@@ -462,9 +462,9 @@ fn a_lookup_soon_decodes_only_the_row_group_that_has_its_id() {
 #[test]
 fn a_long_scan_leaves_most_of_what_dashboards_read() {
     let directory = tempfile::tempdir().unwrap();
-    let store = Store::open(directory.path(), 2 << 20).unwrap();
+    let store = Store::open(directory.path(), 4 << 20).unwrap();
     let table = table(vec![Column::new("", ColumnType::BigInt).not_null()], Vec::new());
-    let values = Int64Array::from_iter_values((0..32_768).map(|row| hash::mix(row) as i64));
+    let values = Int64Array::from_iter_values((0..65_536).map(|row| hash::mix(row) as i64));
     let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();
     let heads: Vec<_> = (0..64).map(|bucket| store_whole(&store, &table, bucket, &rows)).collect();
     let misses = |heads: &[_]| {
@@ -478,6 +478,37 @@ fn a_long_scan_leaves_most_of_what_dashboards_read() {
     assert_eq!(misses(recent), 32);
     let later: Vec<_> = history.chunks(10).map(|years| (misses(years), misses(recent)).1).collect();
     assert!(later.iter().sum::<u64>() < 32, "{later:?}");
+}
+
+/// The cache has room for twelve buckets' numbers.
+#[test]
+fn a_full_cache_takes_in_what_has_become_popular_and_keeps_it_through_repeated_scans() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), 1_600_000).unwrap();
+    let table = table(vec![Column::new("", ColumnType::BigInt).not_null()], Vec::new());
+    let values = Int64Array::from_iter_values((0..16_000).map(|row| hash::mix(row) as i64));
+    let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();
+    let heads: Vec<_> = (0..30).map(|bucket| store_whole(&store, &table, bucket, &rows)).collect();
+    let misses = |heads: &[_], times: usize| {
+        let before = store.usage().cache_misses;
+        for _ in 0..times {
+            let scan =
+                store.scan(store.read(table.id, heads).unwrap(), &scan_of(&table, vec![0], Vec::new()));
+            assert!(scan.map(|batch| batch.unwrap().num_rows()).sum::<usize>() == heads.len() * 16_000);
+            assert!(store.usage().cache_bytes <= 1_600_000);
+        }
+        store.usage().cache_misses - before
+    };
+    // A loop that is too long does not chase its own tail.
+    misses(&heads[..18], 10);
+    assert!(misses(&heads[..18], 10) <= 10 * 8);
+
+    let popular = &heads[24..];
+    misses(popular, 20);
+    for _ in 0..10 {
+        assert_eq!(misses(popular, 4), 0);
+        misses(&heads[..24], 1);
+    }
 }
 
 /// Hundreds of drivers may each be paused in a scan, and no query has reserved what it has read ahead.
