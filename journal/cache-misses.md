@@ -94,3 +94,43 @@ coordinator 2.9 against 1.8. Linking at a fixed address made no difference on th
 - Sealing the same month of neighbouring buckets side by side would let one read serve many.
 - Smaller `Part`, `Group` and `Decoded`, for the cached case.
 - A wide top N decodes every column of each row that beats the cutoff at the time. Fetching those columns after the sort would spare most of that.
+
+## Counting reads
+
+At Monday's real size, one tile at a time, scans were 34% of the workers' profile, and misses' own work 16%: the kernel's reads 7, zstd 3.3, and other decoding 5. None of that is far from its floor
+([decoding](decoding.md#what-a-miss-costs-at-mondays-size)), so the way to less is fewer misses. A run with [little memory](little-memory.md) also lends much of the cache to other uses and takes it back,
+and each time whatever came first filled the room.
+
+We recorded every visit of one worker to a row group, 252,000 in about 300 pages, and replayed them against models of a cache of 85 MB. Each figure is the cost of the misses, as a share of that with no cache,
+over the last two thirds. The costs are estimates: 3 µs for a column, and the rest by its bytes and values. *Jobs* adds a scan of five columns of everything after each 8,000 visits. *Loop* reads 1.5 times the cache again and again.
+
+| | Pages | Jobs | Loop |
+|---|---|---|---|
+| CLOCK, and one miss in 32, as before | 0.407 | 0.574 | 0.346 |
+| That, without the columns that zones make needless | 0.400 | | |
+| That, and one miss in 8; in 2 | 0.400; 0.388 | | |
+| Counts, and each miss is compared with one victim; with four | 0.351; 0.341 | | |
+| **Counts, and a bar** | **0.351** | **0.517** | **0.337** |
+| With a lower bar, and epochs half as long; twice as long | 0.370; 0.354 | 0.548; 0.518 | 0.338; 0.345 |
+| With a lower bar, and counts of three bits | 0.371 | 0.519 | 0.347 |
+| With a lower bar, and all columns weighed alike | 0.347 | 0.498 | 0.338 |
+| The best fixed choice, known beforehand | 0.301 | 0.457 | 0.325 |
+| As before, with 55 MB; with 120 | 0.523; 0.306 | | |
+
+**I had expected a better rule to halve the misses.** No rule can: the last year's columns are about as large as the cache, and are read about equally. Counts gain half of what there is to gain, as much as a fifth more memory would.
+
+Each row group has a count of four bits for each column, cached or not. The bar spares a miss the lock and the four cache misses that looking at a victim would cost. Weighing columns by their size lost in the model, and was left out.
+Compressed ones count three times. That is by argument, since this trace has few: a float costs over four times as much for each byte that it takes in the cache.
+
+A full cache also no longer takes columns that the scan could do without, such as the eight bytes of a time in a month that lies inside the window. Such a row group goes the way of a miss, and reads nothing.
+
+Two clusters at a quarter of the size ran the same tiles at the same time, 250 to a line, on a host with three times as much work as cores. The builds also differ in [longer runs of deltas](decoding.md#what-a-miss-costs-at-mondays-size), and in a few changes of other parts.
+
+| Columns decoded, before | After | Workers' CPU ms, before | After |
+|---|---|---|---|
+| 356,547 | 353,894 | 22,996 | 22,061 |
+| 237,403 | 199,296 | 14,149 | 13,826 |
+| 136,109 | 111,980 | 7,990 | 7,555 |
+| 172,094 | 156,934 | 7,854 | 7,762 |
+
+So it is about an eighth of the misses once the cache has filled, and 3% of the CPU time, which is near the noise. History's and freight's `tight` were not run again.

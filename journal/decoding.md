@@ -99,3 +99,24 @@ and small pages it would pay, by perhaps 4% of the mix, for a new codec in the f
 - Fewer, larger row groups: neighbouring small buckets' months side by side in one file.
 - Floats as scaled integers, and dictionaries without zstd. Both change what a seal writes.
 - Zstd is over a third of a search of text, and nothing short of another codec will lower that.
+
+## What a miss costs at Monday's size
+
+Shares of the workers' profile at the real size, one tile at a time, from the kernel's cache. A missed column has about 5,000 values and 12 kB.
+
+| | Share | Floor, and what stands in the way |
+|---|---|---|
+| The kernel's copy, and finding its pages | 5.8% | 1.5 µs and 0.25 ns a byte, which a C program takes too. Only mapping the files would be less, and [that blocks](disk-queue.md#the-options) |
+| zstd: floats, and the names of the large dimension | 1.7%, 1.5% | A quarter of that with LZ4 |
+| Deltas | 1.9% | 0.22 ns a value. It made a call for each 64 values, and now makes one for up to 256 of a width. That was not timed alone |
+| Asking whether a kept file still has a name | 1.0% | Nothing, if a deleted file's loss could wait for the scrub |
+| Allocating and zeroing | 0.8% | About half |
+| Checksums | 0.3% | There |
+
+With another seed zstd was 0.4% in all. **So the floats were a wrong guess:** they are 13% of a trend of floats, but few tiles are.
+
+**LZ4 for floats was weighed again, and not built.** It would spare 1.3% of a page at most, and add 4 to 5% to the files of two tables. No released build reads it, so every path by which a file reaches
+an older build or an outside reader would need a guard. Parquet has no encoding of floats as scaled integers that other readers know, and plain floats would add 12 to 18%.
+The cache [prefers compressed columns](cache-misses.md#counting-reads) instead.
+
+What was left is done once for each column of each row group, and [those are now larger](file-format.md#row-groups-of-8192-rows).

@@ -18,7 +18,7 @@ A sealed file must be in an open format, so that a backup can be read without Be
 - **Packed pages for small segments.** A dashboard reads a few dozen neighbouring rows from each of thousands of buckets, and a system call costs more
   than decoding those. A packed page has 128 rows of every column, so one read brings them all.
 
-The sizes of pages and row groups were chosen by argument, and others were not measured.
+The sizes of pages and row groups were chosen by argument. The least row group was [doubled later](#row-groups-of-8192-rows).
 
 ## Against Vortex
 
@@ -61,6 +61,28 @@ for 0.27 million rows, on a busy host and with some crates not fully optimised. 
 
 Its profile is flat. Of the time in our own binary, zstd is a sixth, and moving rows into the order of their buckets and sort keys a tenth. Hashing values for the statistics was a tenth, and finding the least and
 greatest string a twentieth: `5e8dbfb` cuts those two, and has not been measured on TPC-H. The large gain would be for a seal to adopt a load's sorted segments as they are.
+
+## Row groups of 8,192 rows
+
+A file was cut into row groups from 4,096 rows on. At Monday's real size a month of a bucket has 5,000 to 17,000 rows, so most row groups had under 5,500. Each column of one costs a system call or a request to the disk,
+a dictionary, allocations and a dozen misses of the processor's cache. By the profile, that is about half of a miss.
+
+The least is now 8,192. Files of 65,536 rows or more are as they were, and so are pages, so a few rows cost as much as before, but for a larger dictionary. For that reason we did not go to 16,384.
+
+Every release reads row groups of any size, and one replica builds a seal which the others copy. So this needs no feature version.
+
+The last year of two tables, copied within one cluster, and without the giant account:
+
+| | Invoice lines, before | After | Legs, before | After |
+|---|---|---|---|---|
+| The median row group | 4,670 | 13,740 | 5,345 | 11,376 |
+| Bytes a row (before: of all five years) | 12.2 | 11.5 | 25.0 | 24.3 |
+| Columns decoded for two columns' maxima | 3,303 | 1,158 | 2,107 | 914 |
+| Its CPU ms | 43.6 | 32.7 | 40.7 | 37.9 |
+
+Those times are single runs on a very busy host, and the old tables' scans also had to rule out the giant. In four other pairs the scrub's reads fell into one side or both, and the times say nothing.
+
+**A trap:** a segment was packed if it was small and had not yet filled a row group. With larger ones, narrow segments of up to 16,000 rows became packed, and lost their dictionaries. A test of long chunks showed it, and the limit is now its own constant.
 
 ## What to try next
 
