@@ -170,6 +170,20 @@ def test_the_check_ends_though_an_answer_takes_for_ever(oracle, monkeypatch):
     assert (checked.checked, checked.undecided, score.answers(checked).passes) == (0, 1, None)
 
 
+def test_the_check_goes_on_when_the_judge_runs_out_of_memory(oracle):
+    def answer(sql):
+        return Answer(background.Text("total", sql), range(1), range(MIDNIGHT, MIDNIGHT + 1), pickle.dumps([(1,)]))
+
+    oracle.db.execute("SET memory_limit = '100MB'")
+    try:
+        checked = check(
+            oracle, [answer("SELECT len(list(i)) FROM range(100000000) numbers(i)"), answer("SELECT 1")], 60
+        )
+    finally:
+        oracle.db.execute("RESET memory_limit")
+    assert (checked.checked, checked.undecided, checked.problems) == (1, 1, [])
+
+
 def test_a_run_against_a_server_that_never_answers_ends_and_fails_its_lines(oracle, monkeypatch, tmp_path):
     for module in (setup, driver):
         monkeypatch.setattr(module, "PAGE_PATIENCE_S", 1)

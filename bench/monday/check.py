@@ -14,6 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Protocol
 
+import duckdb
+
 from comparison import difference, in_order
 from monday.dialects import DUCKDB, POSTGRES, Dialect, Statement
 from monday.oracle import Oracle, Rows
@@ -53,7 +55,7 @@ class Checked:
     answers: int
     checked: int
     problems: list[str]
-    # Those that were begun, and had no verdict when the time was up.
+    # Those that were begun, and had no verdict when the time was up or the judge ran out of memory.
     undecided: int = 0
 
 
@@ -124,8 +126,8 @@ def _sample(judge: Judge, kinds: list[list[Answer]], deadline: float, cores: int
         if answer and time.monotonic() < deadline:
             try:
                 found.append(problem(judge, answer))
-            except TimeoutError as error:
-                found.append(error)
+            except (TimeoutError, duckdb.OutOfMemoryException) as error:
+                found.append(TimeoutError(error))
 
     with ThreadPoolExecutor(cores) as pool:
         list(pool.map(take, itertools.chain(*itertools.zip_longest(*kinds))))
