@@ -142,3 +142,29 @@ Three things above have no known cause. In which step of a commit is the time lo
 Where do the first four minutes go? And once those are mended, do the feed and the pages hold, also while workers and a coordinator fail?
 
 The feed does not fall behind with 12 or 33 workers on one host, and an exchange's bytes and messages grow with the number of workers. So it takes the same 600 cores: one run to measure, and one after the fixes.
+
+## The first run for 0.3.1
+
+The layout was the same, with seed 4111. The build was 0.3.1 before its work on speed, with the logs of commits and `berth_call_bytes_total`. **Each figure is one run.** Of 217 answers that were checked none was wrong, and 3 more were undecided.
+The hosts stole 9% of the workers' time, and about half of one coordinator's.
+
+| Seconds from the first page | 0 to 60 | 60 to 150 | 150 to 240 | 240 to 330 | 330 to 420, with the peak |
+|---|---|---|---|---|---|
+| Pages that failed | 71% | 41% | 2% | none | **37%** |
+| Within 3 s | 18% | 18% | 28% | 83% | 30% |
+| Read replicas that a coordinator has ready at the end, of any bucket | 7 to 16 | 32 | 45 | 45 | |
+
+1. **The feed** [waited for the slowest of all workers](slowest-of-600.md). Read replicas were not the cause.
+2. **The first four minutes** were the copies' coming, one in about 5 s. With 32 of them, 20 were still over 90% busy, and the median worker about a third: an eighth of the rows were on a twentieth of the cores.
+   Of 135 wide scans of facts, 116 did not split the giant at all. Its attempts took up to 18 s for 1 s of CPU.
+3. **Of the 6.4 GB that workers sent a second, 6.2 were exchanges.** Copies' files were 0.2, and replies 0.04. Coordinators sent 0.09 of plans, and 0.01 of commits.
+4. **A second collapse was new to us.** The relays of broadcasts were always the same 32 workers. In the peak they sent up to 460 MB/s each, where the 41st sent 23.
+   Their machines fell silent for seconds, and workers were taken for down 159 times. There were 1,060 retries and 2,420 hedges a second, and each fetched its broadcast again.
+
+| Exchanges of 1,321 sampled tiles | Share of the bytes, as Arrow | Tiles' share of the CPU | How many | MB each |
+|---|---|---|---|---|
+| Facts' rows, shuffled to `consignees` over relays, and so sent twice | 36% | 15% | 149 | 214 |
+| Partial groups of facts. A few tiles have millions | 32% | 73% | 905 | 32 |
+| Key bitmaps of 4 MB, broadcast to about 500 workers | 15% | 3% | 7 | 1,963 |
+
+**The load took 310 s with its seals, where it took 638.** Thirteen of the workers' machines made the rows, and each sent its part in one transaction. Two coordinators had finished theirs after 180 s, and the starved one after 280.

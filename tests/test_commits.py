@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import hashlib
 
 import psycopg
 import pytest
@@ -128,6 +129,22 @@ def test_loads_on_all_coordinators_outlive_a_paused_replica(start_cluster):
     cluster.workers[1].resume()
     cluster.workers[2].kill()
     assert cluster.sql("SELECT count(*), sum(id) FROM big") == expected
+
+
+def test_a_load_that_is_small_for_each_worker_travels_with_its_links(start_cluster):
+    """A flush would wait for the slowest of all workers, where links need only a quorum of each bucket."""
+    cluster = start_cluster(workers=9)
+    rows = [(number, hashlib.sha256(b"%d" % number).hexdigest()) for number in range(40_000)]
+
+    def staged_bytes(table, buckets):
+        cluster.sql(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, body TEXT) WITH (buckets = {buckets})")
+        with cluster.connect() as connection, connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+            copy.write("".join(f"{number}\t{body}\n" for number, body in rows))
+        assert cluster.sql(f"SELECT * FROM {table} ORDER BY id") == rows
+        return cluster.coordinators[0].metrics().get('berth_call_bytes_total{call="Stage"}', 0)
+
+    assert staged_bytes("spread", buckets=90) == 0
+    assert staged_bytes("together", buckets=1) > 3 << 20
 
 
 def test_a_load_outlives_a_restart_of_each_holder_in_turn(start_cluster):

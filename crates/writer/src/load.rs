@@ -12,6 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use berth_catalog::{Snapshot, VersionGuard};
+use berth_protocol::data::StagedSegment;
 use berth_types::{CommitId, Error, Result, TableId};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::{JoinError, JoinSet};
@@ -34,6 +35,8 @@ use crate::view::PrivateHeads;
 
 /// Up to here a transaction's rows travel with its links, and need none of the loads' memory.
 pub const SMALL_BYTES_MAX: usize = 1 << 20;
+/// For all workers together. Links are sent all at once, and a flush a few messages at a time.
+const LINKED_BYTES_MAX: usize = 64 << 20;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
@@ -111,6 +114,20 @@ async fn tend(load: Weak<Mutex<BulkLoad>>) {
             }
         }
     }
+}
+
+/// Links wait only for quorums, and a flush for every worker. So a feed that is spread over hundreds of workers is no
+/// load to any of them, and is not held up by the slowest. Larger messages would pile up before a slow one.
+fn may_travel_with_links(snapshot: &Snapshot, segments: &[StagedSegment]) -> bool {
+    let mut by_worker = vec![0; snapshot.workers.len()];
+    for StagedSegment { key, bytes, .. } in segments {
+        let Some(state) = snapshot.table(key.table) else { return false };
+        for worker in snapshot.groups[&state.table.group].recipients(key.bucket) {
+            by_worker[worker.index()] += bytes.len();
+        }
+    }
+    by_worker.iter().all(|bytes| *bytes <= SMALL_BYTES_MAX)
+        && by_worker.iter().sum::<usize>() <= LINKED_BYTES_MAX
 }
 
 impl BulkLoad {
@@ -270,18 +287,20 @@ impl BulkLoad {
             if let Some(rollback) = &rollback {
                 self.roll_back(rollback).await?;
             }
+            let is_small = self.buffer.bytes() <= SMALL_BYTES_MAX;
+            let encoder = if is_small { &context.small_encoder } else { &context.load_encoder };
+            let encoded = encoder.encode(std::mem::take(&mut self.buffer)).await?;
             self.flush_all_but_a_little().await?;
             let (open, guard) = self.take_open().await?;
             _guard = Some(guard);
-            let staged = std::mem::take(&mut self.staged.lock().await.additions);
-            await_seals(&self.context.catalog, &staged.deltas(&self.context.catalog.cached(), 0)).await;
-            Ok(Contents {
-                open: Some(open),
-                staged,
-                rest: std::mem::take(&mut self.buffer),
-                terms,
-                encoded: Vec::new(),
-            })
+            let Staged { mut additions, staging, .. } = std::mem::take(&mut *self.staged.lock().await);
+            let last = additions.enter(u32::MAX, encoded);
+            match is_small || may_travel_with_links(&context.catalog.cached(), &last) {
+                true => additions.unsent.extend(last),
+                false => staging.ending().stage_from_coordinator(&context, open.id, last).await?,
+            }
+            await_seals(&context.catalog, &additions.deltas(&context.catalog.cached(), 0)).await;
+            Ok(Contents { open: Some(open), staged: additions, terms, ..Contents::default() })
         };
         runner::commit(&context, contents, interrupt).await
     }

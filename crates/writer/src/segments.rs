@@ -83,6 +83,9 @@ impl Encoder {
     }
 
     pub async fn encode(&self, rows: Rows) -> Result<Vec<Encoded>> {
+        if rows.is_empty() {
+            return Ok(Vec::new());
+        }
         let pool = self.pool.get_or_try_init(async || {
             let pool =
                 rayon::ThreadPoolBuilder::new().num_threads(self.threads).thread_name(|_| "encode".into());

@@ -12,7 +12,7 @@
 //! ```
 //!
 //! A slow worker thus holds up one flush and not all. It fetches what it lacks from its peers: when it is asked to
-//! link, when it starts, or by repair after the commit.
+//! link, when it starts, or by repair after the commit. A commit's last flush hardly waits, unless rows would be missed.
 //!
 //! Invariant: when a flush succeeds, each of its segments is synced on a quorum of its bucket's voters. No commit
 //! counts on that, since a disk may be gone by then: a replica links only the segments that it has.
@@ -52,6 +52,8 @@ const CONGESTION_MAX: Duration = Duration::from_secs(25);
 pub struct Staging {
     /// The workers that missed the last flush that was for them.
     behind: Mutex<FxHashSet<WorkerId>>,
+    /// No flush follows the next.
+    is_ending: bool,
 }
 
 /// How a node reaches the workers.
@@ -74,6 +76,11 @@ struct Flush<'a, P> {
 }
 
 impl Staging {
+    /// For the flush that the commit's links follow.
+    pub(crate) fn ending(self) -> Staging {
+        Staging { is_ending: true, ..self }
+    }
+
     pub(crate) async fn stage_from_coordinator(
         &self,
         context: &Context,
@@ -97,7 +104,11 @@ impl Staging {
         let mut keys = Vec::from_iter(segments.iter().map(|segment| segment.key));
         keys.dedup();
         let mut by_worker = by_recipient(destinations, segments);
-        let bytes: usize = by_worker.values().flatten().map(|segment| segment.bytes.len()).sum();
+        let sizes = by_worker.values().map(|own| own.iter().map(|it| it.bytes.len()).sum::<usize>());
+        let (bytes, most_bytes) = (sizes.clone().sum::<usize>(), sizes.max().unwrap_or(0));
+        // What is sent at once reaches a slow worker before its links do, whether or not anybody waits.
+        let misses_nothing = self.is_ending && most_bytes <= MESSAGES_IN_FLIGHT * MESSAGE_BYTES;
+        let grace = if misses_nothing { Duration::ZERO } else { GRACE };
         let stuck_max =
             STUCK_MAX + Duration::from_secs_f64(bytes as f64 / SLOW_LINK_BYTES_PER_S).min(CONGESTION_MAX);
         let mut waiting: FxHashSet<WorkerId> = by_worker.keys().copied().collect();
@@ -134,7 +145,7 @@ impl Staging {
             let is_any_out = !failures.is_empty() || !withheld.is_empty();
             let is_stuck = |key: &ReplicaKey| !has_quorum(destinations, *key, |worker| !is_out(worker));
             if keys.is_empty() {
-                let is_late = began.elapsed() > *quorum_after.get_or_insert(began.elapsed()) * 2 + GRACE;
+                let is_late = began.elapsed() > *quorum_after.get_or_insert(began.elapsed()) * 2 + grace;
                 if is_late || waiting.iter().all(|worker| is_out(worker) || flush.is_suspected(*worker)) {
                     break;
                 }
@@ -230,5 +241,57 @@ impl<P: Peers> Flush<'_, P> {
             }
             sleep(SEND_AGAIN_AFTER).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use berth_protocol::writes::Recipients;
+    use berth_types::{ClusterId, TableId, WriterId, Zone};
+    use tokio::sync::watch;
+
+    use super::*;
+
+    const SLOW: WorkerId = WorkerId(2);
+    const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
+
+    /// It answers every probe, and syncs once the flush has asked after it ten times.
+    struct OneSlow(watch::Sender<u32>);
+
+    impl Peers for OneSlow {
+        async fn stage(&self, _: &Recipient, stage: &Stage) -> Result<()> {
+            if stage.to.worker == SLOW {
+                self.0.subscribe().wait_for(|asked| *asked >= 10).await.unwrap();
+            }
+            Ok(())
+        }
+
+        fn silence(&self, _: WorkerId, _: &Recipient) -> Duration {
+            self.0.send_modify(|asked| *asked += 1);
+            Duration::ZERO
+        }
+    }
+
+    async fn waits_for_the_slow_one(staging: Staging, messages: u64) -> bool {
+        let voters = Vec::from_iter((0..3).map(WorkerId));
+        let recipient =
+            Recipient { name: String::new(), address: ([127, 0, 0, 1], 1).into(), zone: Zone::default() };
+        let destinations = Destinations {
+            cluster: ClusterId(1),
+            workers: voters.iter().map(|voter| (*voter, recipient.clone())).collect(),
+            buckets: [(KEY, Recipients { voters, learner: None })].into(),
+            table_names: BTreeMap::new(),
+        };
+        let segment = |ordinal| StagedSegment { key: KEY, ordinal, bytes: vec![0; MESSAGE_BYTES].into() };
+        let (peers, commit) = (OneSlow(watch::Sender::new(0)), CommitId { writer: WriterId(0), sequence: 0 });
+        staging.stage(&peers, &destinations, commit, (0..messages).map(segment).collect()).await.unwrap();
+        !staging.behind.lock().contains(&SLOW)
+    }
+
+    #[tokio::test]
+    async fn a_flush_waits_for_a_slow_worker_only_if_that_would_miss_rows() {
+        assert!(!waits_for_the_slow_one(Staging::default().ending(), 3).await);
+        assert!(waits_for_the_slow_one(Staging::default().ending(), 4).await);
+        assert!(waits_for_the_slow_one(Staging::default(), 1).await);
     }
 }

@@ -46,6 +46,6 @@ impl Steps {
     pub fn log(&self, version: Version, snapshot: &Snapshot) {
         let [stage_ms, encode_ms, pin_ms, link_ms, append_ms] = self.took.map(|it| it.as_millis() as u64);
         let last = self.last.and_then(|it| snapshot.workers.get(it.index())).map(|it| it.name.as_str());
-        tracing::debug!(%version, stage_ms, encode_ms, pin_ms, link_ms, append_ms, self.calls, last, "committed");
+        tracing::debug!(%version, stage_ms, encode_ms, pin_ms, link_ms, append_ms, calls = self.calls, last, "committed");
     }
 }

@@ -13,6 +13,7 @@
 //! 1       3c      synced  refused  pending  synced         not reached: the learner does not count
 //! ```
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use berth_catalog::{Member, Snapshot, Start};
@@ -62,6 +63,8 @@ struct Recipient {
     ack: Ack,
     /// Its last answer was no. It stays set while the worker is asked again.
     has_failed: bool,
+    /// Its last answer was yes, so it need not be sent the segments again for another parent.
+    has_segments: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -165,9 +168,11 @@ impl Quorums {
                 let Member { zone, start, .. } = snapshot.workers[worker.index()];
                 let is_voter = group.map.voters(bucket).contains(&worker);
                 let known = quorum.recipients.iter().find(|recipient| recipient.worker == worker);
-                let ack = known.filter(|known| known.start == start).map_or(Ack::Unsent, |known| known.ack);
                 let has_failed = known.is_some_and(|known| known.has_failed);
-                Recipient { worker, zone, start, is_voter, ack, has_failed }
+                let (ack, has_segments) = known
+                    .filter(|known| known.start == start)
+                    .map_or((Ack::Unsent, false), |known| (known.ack, known.has_segments));
+                Recipient { worker, zone, start, is_voter, ack, has_failed, has_segments }
             };
             quorum.recipients = group.recipients(bucket).map(recipient).collect();
         }
@@ -199,12 +204,24 @@ impl Quorums {
                 }
             }
         }
+        // Those with the most rows take longest, and can begin while the others' messages are being sent.
+        let mut asked = Vec::from_iter(asked);
+        asked.sort_by_cached_key(|(_, quorums)| {
+            let segments = quorums.iter().flat_map(|(index, _)| &self.quorums[*index].write.unstaged);
+            Reverse(segments.map(|segment| segment.bytes.len()).sum::<usize>())
+        });
         asked.into_iter().map(|(worker, quorums)| self.call(snapshot, worker, quorums)).collect()
     }
 
     fn call(&mut self, snapshot: &Snapshot, worker: WorkerId, asked: Vec<(usize, Head)>) -> Action {
         let quorums = || asked.iter().map(|&(index, _)| &self.quorums[index]);
-        let segments = quorums().flat_map(|quorum| quorum.write.unstaged.iter().cloned()).collect();
+        let lacks_segments = |quorum: &&BucketQuorum| {
+            !quorum.recipients.iter().any(|it| it.worker == worker && it.has_segments)
+        };
+        let segments = quorums()
+            .filter(lacks_segments)
+            .flat_map(|quorum| quorum.write.unstaged.iter().cloned())
+            .collect();
         let message = Link {
             stage: Stage {
                 to: Addressee { cluster: snapshot.cluster, worker },
@@ -241,7 +258,7 @@ impl Quorums {
             };
             let no = if abstained.contains(&quorum.write.key) { Ack::Abstained } else { Ack::Refused };
             recipient.ack = if is_synced { Ack::Synced } else { no };
-            recipient.has_failed = recipient.ack == Ack::Refused;
+            (recipient.has_failed, recipient.has_segments) = (recipient.ack == Ack::Refused, is_synced);
             is_refused |= !was_reached && (recipient.has_failed || quorum.is_uncheckable());
             if quorum.has_passed() {
                 for recipient in quorum.recipients.iter_mut().filter(|it| it.ack == Ack::Abstained) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_catalog::{BucketDelta, Change, Commit, Snapshot, TableDelta};
-use berth_protocol::data::{Link, Linked};
+use berth_protocol::data::{Link, Linked, StagedSegment};
 use berth_types::{Column, ColumnType, CommitId, Head, ReplicaKey, TableId, Version, WorkerId};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -52,7 +52,11 @@ impl<const SHARED: bool> Workload for Appends<SHARED> {
                 key: ReplicaKey { table, bucket },
                 segments: vec![OrderedSegment { ordinal: 0, read: None }],
                 needs_steps: false,
-                unstaged: Vec::new(),
+                unstaged: vec![StagedSegment {
+                    key: ReplicaKey { table, bucket },
+                    ordinal: 0,
+                    bytes: "row".into(),
+                }],
                 private: None,
             };
             writes.extend(buckets.iter().map(write));

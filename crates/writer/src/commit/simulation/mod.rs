@@ -9,6 +9,8 @@ mod world;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use berth_catalog::CasOutcome;
+use berth_protocol::data::Linked;
 use berth_types::{Code, Error, WorkerId};
 
 use self::appends::Appends;
@@ -98,6 +100,28 @@ fn a_commit_waits_for_as_long_as_its_checks_get_further() {
     }
     assert_eq!(machine.wake_at(), Some(hour + DURATION_MAX));
     assert!(matches!(machine.handle(hour + DURATION_MAX, Event::Tick)[..], [Action::Finish(Err(_))]));
+}
+
+#[test]
+fn a_commit_that_links_again_sends_its_segments_only_to_those_that_may_lack_them() {
+    let mut world = World::<Appends>::new(0, CALM);
+    let (mut machine, mut actions) = world.begin_apart();
+    let Action::Link { worker: refusing, .. } = actions[0] else { panic!() };
+    for action in std::mem::take(&mut actions) {
+        let Action::Link { call, worker, message, .. } = action else { panic!() };
+        assert!(!message.lists_staged());
+        let refused = message.links.iter().map(|link| link.key).filter(|_| worker == refusing).collect();
+        let reply = Ok(Linked { refused, ..Linked::default() });
+        actions.extend(machine.handle(Duration::ZERO, Event::Linked(call, reply)));
+    }
+    assert!(matches!(actions[..], [Action::Append(..)]));
+    let again =
+        machine.handle(Duration::ZERO, Event::Appended(Ok(CasOutcome::Lost), world.with_another_commit()));
+    assert!(again.len() > 1);
+    for action in again {
+        let Action::Link { worker, message, .. } = action else { panic!() };
+        assert_eq!(message.stage.segments.is_empty(), worker != refusing);
+    }
 }
 
 #[test]

@@ -211,6 +211,13 @@ impl<W: Workload> World<W> {
         (machine, calls)
     }
 
+    /// The catalog, had another writer's commit come first.
+    pub fn with_another_commit(&mut self) -> Arc<Snapshot> {
+        let id = CommitId { writer: WriterId(1), sequence: 0 };
+        let Proposal { commit, .. } = self.workload.propose(id, &self.catalog, &mut self.random);
+        Arc::new(self.catalog.then(&Change::Commit(commit)).unwrap())
+    }
+
     fn deliver(&mut self, commit: CommitId, event: Event) {
         let Some((began, machine)) = self.running.get_mut(&commit) else { return };
         let (elapsed, was_to_wake) = (self.now - *began, machine.wake_at());
