@@ -48,6 +48,25 @@ The voters need send each file three times at most, and no query need wait for a
 
 A copy has every table of its group, so that no query can be sent to one that lacks its table. It is begun only where the free disk would hold it as Arrow, and is given up when less than a quarter of that is free.
 
+## Measured on one host
+
+`bench/run giant --seconds 100`: 48 workers, a third of 18 million keyed rows in one bucket, three clients, and 4,000 upserts a second into that bucket. Every answer's sum was checked.
+Each column is one run, on a host with three to five times as much work as cores, and the last had the worst of that. So the times do not compare.
+
+| | The first form | Standing copies, as many as double the disk | As it is now |
+|---|---|---|---|
+| Copies ready, after the first read | 1 at 56 s | 8 at 1.1 s, 11 at 98 s | 14 at 1.3 s |
+| CPU s of a voter; a copy; another worker | 23.3; 9.7; 4.6 | 11.5; 10.0; 5.6 | 2.9; 5.2; 1.9 |
+| The busiest of those over another worker | 5.1 | 2.1 | 2.7 |
+| MB stored by a copy, and by a voter | 66, 64 | 63, 64 | 62, 62 |
+| The load, s | 87 | 89 | 148 |
+| Commits: median; longest, s | 0.05; 0.14 | 0.06; 0.16 | 0.08; 5.1 |
+| Reads: answered; median, s | 1,450; 0.20 | 1,562; 0.19 | 522; 0.39 |
+
+In the last column the voters read none of the giant, so the copies have more. We put its slow load and its stall of 5 s down to the host, and did not prove that:
+a pair of runs side by side was given up at a load average of 285, when the new build had loaded and the old had not.
+No read was refused. Stripes, summaries of many splits and the copies' compaction were not measured by themselves, and these caches held everything.
+
 ## Wrong guesses
 
 - We blamed the four minutes on whole copies that came three at a time, and the feed's debt on the copies. The first was the rule of payment. The second was the coordinator: the giant's voters linked a commit in 46 ms.

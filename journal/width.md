@@ -40,7 +40,7 @@ the chosen width was the slowest under load, by a margin that one run on a busy 
 
 ## What a further instance really costs
 
-On 600 real workers, 300 of 941 scans of facts over many workers used all of them, and their median instance had 2 ms of CPU. It took 28 to 36 ms from the coordinator's side. Three things were missing from the model.
+On 600 real workers, 300 of 935 scans of facts on over 100 workers used over 400, and their median instance had 2 ms of CPU. It took 28 to 36 ms from the coordinator's side. Three things were missing from the model.
 
 | What | Now |
 |---|---|
