@@ -70,6 +70,8 @@ So bulky records now leave a quarter of that room to others, and a flood of them
 
 ## What is left
 
+[Summaries at the real size](summaries-at-the-real-size.md) has later figures, with little memory.
+
 - **The profile is flat.** Finding and correcting partials is 7% of the workers' time on `quick`, and no step is over 1.1%. A small hit is mostly what any tile costs.
 - First runs are 30% of `quick` and 45% of `dense`, and no summary helps them.
 - Tiles with too many groups or values are a sixth to a fifth. Their states are nearly as large as their rows.
