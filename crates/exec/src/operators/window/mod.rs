@@ -132,7 +132,8 @@ impl Window {
             while let Some(part) = next.take().map(|part| compacted(&part)) {
                 count += part.rows;
                 bytes += chunk_bytes(&part) + part.rows * self.calls.len() * SLOT_BYTES;
-                is_large = count >= BATCH_ROWS || bytes > PORTION_BYTES_MAX / 2;
+                is_large = (count >= BATCH_ROWS || bytes > PORTION_BYTES_MAX / 2)
+                    && self.goes_on(&part, &mut input).await?;
                 if !is_large {
                     next = self.more_of_partition(&part, &mut input).await?;
                 }
@@ -230,6 +231,14 @@ impl Window {
         assert!(waiting.is_empty(), "every call has a value for every row");
         share.free();
         Ok(())
+    }
+
+    /// Whether `input` has more of the partition of the last of `before`.
+    async fn goes_on(&self, before: &Chunk, input: &mut Reader<Chunk>) -> Result<bool> {
+        let Some(rows) = input.next().await? else { return Ok(false) };
+        let goes_on = continues(before, &rows, 0, &self.partition)?;
+        input.put_back(rows);
+        Ok(goes_on)
     }
 
     /// The next rows of `input`, as far as they are in the partition of the last of `before`.
