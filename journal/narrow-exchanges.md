@@ -36,7 +36,9 @@ Workers' CPU ms, on 6 workers with little memory and 68 million facts. It is one
 | Both sides of a join, 11 million each | 7,000 | 2,050 |
 | 11 million short texts that all differ | 2,660 | 2,250 |
 
-The exchange's own code, for five million of those facts, in one process with no sockets or spills. Each figure is the better of two runs, and the host's noise is about a third.
+`bench/run fanout --rows 8000000`, with plenty of memory, went from 779 ms of CPU to 481 for its largest shuffle, in one run each. That build had other changes too. Its fit gave a relayed byte 1.6 ns in place of 3.1.
+
+The exchange's own code, for five million of those facts, in a scratch program with no sockets or spills. Each figure is the better of two runs, and the host's noise is about a third.
 
 | ns for a row; bytes on each hop | Before | Narrow | With ranks and steps |
 |---|---|---|---|
@@ -49,7 +51,10 @@ The exchange's own code, for five million of those facts, in one process with no
 - **Ranks.** A relay wants 512 scattered buckets of a producer's 8,000 rows, which is a row of each. A search for each bucket, and a copy for each row, were as slow as before.
   A bitmap of a block's partitions now finds them, and short stretches are picked by position. The request, which lists the buckets, was 3.6 bytes for each row and is 1.8.
 - **Floats** that have up to six decimals go as digits, if every value of the block comes back bit for bit. A weight takes 2 to 3 bytes in place of 7 or 8.
-- **Large values** were copied into a frame and out of it, twice by IPC, and twice more to join and sort them. Those copies were 2% of a page's CPU, most of it for key bitmaps. Five of them are gone.
+- **Large values** were copied into a frame and out of it, twice by IPC, and twice more to join and sort them. Those copies were 2% of a page's CPU, most of it for key bitmaps. Five of them are gone. That gain was not timed by itself.
+
+Whole pages gain little at 24 workers, since few tiles shuffle much. One tile at a time, the exchange's code is now 1% of the workers' profile.
+The I/O thread is 10%, of which half is the kernel, and the allocator 6%. Neither has a caller of much over 1%, but for the kernel's sending at 2%.
 
 ## What failed
 
@@ -62,5 +67,5 @@ The exchange's own code, for five million of those facts, in one process with no
 
 - Text that does not repeat gains little. It is copied about six times, which is 60 ns for a short one.
 - On 600 workers, a page of 540 rows costs 50 µs to make, from memory that is in no cache, and 85 to send. Every row goes twice. Only a plan with fewer rows, or fewer workers, changes that much.
-- Key bitmaps are near their entropy, so packing cannot shrink a broadcast of them. [Its relays](bugs/the_same_workers_relayed_every_broadcast.md) now at least take turns.
+- We took key bitmaps to be near their entropy. Half were of a whole dimension, and so all ones, which [a form of their own](key-bitmaps.md) now spares. The others cannot shrink. [Their relays](bugs/the_same_workers_relayed_every_broadcast.md) now at least take turns.
 - A reader collects all of its input before it starts, so with little memory a row is still spilled at both ends.
