@@ -82,3 +82,38 @@ The bound on giving way is nearly all of the gain. It ends with the latency goal
 **It costs the median page,** which went from 0.09 s to 0.14 at 0.7 of capacity, and from 0.35 to 0.57 at 0.9.
 
 With cohorts still passed for 7 s, the slowest page of 100 waiting clients rose from 16.7 s to 18.5 in the worst of 100 seeds, and a test said so. At 4 s it is 14.2.
+
+On the real cluster, at six pages a second with faults, no page failed in any of these. The builds differ in the executor too, and the last two were a seventh cheaper.
+
+| Within 3 s | All pages | Trends | Trends' p95 |
+|---|---|---|---|
+| Before | 94.5% | 83% | 6.4 s |
+| Postponed 4 times and not 30, with 500 ms in the foreground | 97.1% | 90% | 4.9 s |
+| The bound and the gate's marks, with 500 ms in the foreground | 99.5% | 96% | 2.8 s |
+| The same with the usual 150 ms, which we kept | 95.3% | 87% | 6.0 s |
+
+In the last run every query stood still for 3.5 s soon after a worker had lost its disk, and most late pages are of that moment. We did not find out whether Berth or the host's disk caused it.
+So these runs do not tell 500 ms from 150, and the simulation gives it about one trend in a hundred. One more run, on the final rules, lost 18 pages while the host's load was 200 and etcd did not answer.
+
+## Two faults in the new slots, found by reading
+
+An attempt that was taken for short work, and turned out to be batch work, kept its slot for as long as it was starved. Three such would have held up every tile. It now gives the slot up.
+And a tile past 1.5 s of a core became batch work, whose slot it would now wait long for. That takes 5 s now. Neither change was measured by itself.
+
+## What still stands in the way
+
+- **The cores.** At twelve pages a second with faults, 69% were in time before the change for long tiles. The workers used 5.7 of their 6 cores: 3.7 for tiles, and about 1.5 outside queries.
+- **Long tiles on one core.** The slowest trends at six a second took 2.8 s of CPU and 5.3 s, while half of the cores were idle.
+- **Short overloads still lose pages.** `quick` at twelve a second lost 0 of 3,867 pages with seed 4103, and 98 of 3,969 with seed 931, where 0.3.0 lost 196 on a quiet host. The aim is under 1%.
+  Three fifths were in the ten seconds in which one of three workers is cut off at the peak, and the rest came after a worker had lost its disk, on an overloaded host.
+  The gate sheds once its queue has grown by 4 s, and then refuses all of that backlog. Two cures were simulated, and left out since they cost pages in time:
+
+  | Percent in time, and refused | 12 s at 1.2 of capacity | 10 s at 1.5, then 20 s at 1.0 | 60 s at 1.5 |
+  |---|---|---|---|
+  | As it is | 95.5, 2.1 | 87.1, 9.2 | 61.9, 36.6 |
+  | Shed at 8 s of growth | 93.4, 0.0 | 78.9, 5.7 | 57.8, 35.8 |
+  | Refuse only what comes after the shedding has begun | 95.0, 1.0 | 85.8, 7.4 | 59.9, 38.1 |
+
+- **A worker's state has no bound of its own.** If starved jobs pin versions for longer than the cache can pay for, it is overgrown again. They then get `53000` after 20 s, which frees the pins. No run here was longer than six minutes.
+
+These rules were not run at the real size for this entry, nor were `bench/run crowding` and `overload`.
