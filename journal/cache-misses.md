@@ -133,4 +133,16 @@ Two clusters at a quarter of the size ran the same tiles at the same time, 250 t
 | 136,109 | 111,980 | 7,990 | 7,555 |
 | 172,094 | 156,934 | 7,854 | 7,762 |
 
-So it is about an eighth of the misses once the cache has filled, and 3% of the CPU time, which is near the noise. History's and freight's `tight` were not run again.
+So it is about an eighth of the misses once the cache has filled, and 3% of the CPU time, which is near the noise. Neither workload's `tight` was run again.
+
+**History's short windows first got slower.** A miss counted by the share of its rows that it wanted, so an hour of a month hardly did, and trends took the cache. But a miss decodes whole pages, and now counts for at least one.
+These are CPU ms from `bench/run versus` at scale 0.1 with a cache of 5%, on the same files, as the medians of seven passes. The last build has other parts' changes too.
+
+| | Before | Counted by rows | **By pages** |
+|---|---|---|---|
+| `market_by_hour` | 3.84 | 4.13 | 3.83 |
+| `market_breakdown` | 4.06 | 4.45 | 4.01 |
+| `market_leaders` | 5.28 | 5.49 | 4.94 |
+| The mix | 4.08 | 4.16 | 3.96 |
+
+The figures of Monday above are of counting by rows.

@@ -82,6 +82,8 @@ The last year of two tables, copied within one cluster, and without the giant ac
 
 Those times are single runs on a very busy host, and the old tables' scans also had to rule out the giant. In four other pairs the scrub's reads fell into one side or both, and the times say nothing.
 
+**It costs short windows a little.** With no cache at all, three of history's took 1.02, 1.06 and 1.12 of their CPU time at scale 0.1, and with everything cached 1.00 to 1.01. Its lookups did not move.
+
 **A trap:** a segment was packed if it was small and had not yet filled a row group. With larger ones, narrow segments of up to 16,000 rows became packed, and lost their dictionaries. A test of long chunks showed it, and the limit is now its own constant.
 
 ## What to try next

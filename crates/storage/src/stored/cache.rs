@@ -22,6 +22,7 @@ use crate::decoded::{Days, Decoded, in_table};
 use crate::disk::Disk;
 use crate::segment::Form;
 use crate::segment::directory::{Chunk, Directory};
+use crate::segment::parquet::PAGE_ROWS;
 
 /// An epoch lasts until so many times the cache's size has been read from files.
 const EPOCH_CAPACITIES: u64 = 4;
@@ -154,14 +155,18 @@ impl Cache {
             return Admission { has_room: true, counters: u64::MAX, is_counted: true };
         }
         draws.0 += 1;
-        // The fewer rows are wanted, the less a hit would save, and the more it costs to decode them all.
+        let rows = match segment.form {
+            Form::Parquet if rows > 0 => rows.max(PAGE_ROWS),
+            _ => rows,
+        };
+        // The fewer rows are decoded, the less a hit would save, and the more it costs to decode them all.
         let draw = mix(draws.0) % (ADMITS_ONE_FULL_COUNT_IN * group.rows as u64);
         if bytes > self.capacity_bytes || draw % group.rows as u64 >= rows as u64 {
             return Admission::default();
         }
         let (counts, bar) = (group.slots.reads.counts(now), self.bar(now));
         let is_worth_it = |column: &usize| match counts.of(counter_of(*column)) {
-            COUNT_MAX if draw < rows as u64 => true,
+            COUNT_MAX if draw < group.rows as u64 => true,
             count => count * read_worth(segment, Some(*column), Some(directory)) > bar + bar / 4,
         };
         let counters = wanted.columns().filter(is_worth_it).fold(0, |all, column| all | counter_of(column));

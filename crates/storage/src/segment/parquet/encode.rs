@@ -22,7 +22,7 @@ use crate::dictionary::Dictionary;
 use crate::segment::bits::{pack, put_varint, width_of};
 use crate::segment::codec::{Codec, compress, compress_onto};
 
-const PAGE_ROWS: usize = 4096;
+pub(crate) const PAGE_ROWS: usize = 4096;
 /// Before compression. Smaller pages compress worse, and larger ones make one row dearer to read.
 const TEXT_PAGE_BYTES: usize = 64 << 10;
 /// A commit reads a page of a key's column for one row. So from this size on, such a page ends at the next fence.

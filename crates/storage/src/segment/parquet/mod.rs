@@ -24,6 +24,7 @@ use parquet::file::metadata::{
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr};
 
+pub(crate) use self::encode::PAGE_ROWS;
 use self::encode::{Encoded, FENCE_ROWS, encode};
 use super::codec::Codec;
 use super::directory::{Chunk, Directory, Fences, Page};
