@@ -67,6 +67,8 @@ In the last column the voters read none of the giant, so the copies have more. W
 a pair of runs side by side was given up at a load average of 285, when the new build had loaded and the old had not.
 No read was refused. Stripes, summaries of many splits and the copies' compaction were not measured by themselves, and these caches held everything.
 
+On twelve workers we paused each of five copies in turn, and emptied the other four. They were back in 4 to 8 s each time, with right answers meanwhile. That was a script, and is not kept as a test.
+
 ## Wrong guesses
 
 - We blamed the four minutes on whole copies that came three at a time, and the feed's debt on the copies. The first was the rule of payment. The second was the coordinator: the giant's voters linked a commit in 46 ms.
