@@ -48,6 +48,7 @@ So a trend that comes back after two minutes costs half a scan. `--singly` makes
 ## What was changed
 
 Two clusters ran the same tiles in turn on the same cores, one with all these changes and one with none. **Whole pages did not gain:** 20 trends, each opened four times, took 1.01 times as long.
+Three pairs of `--singly --pages 80` on the quarter, each pair at once, took 662, 367 and 461 ms a page before, and 713, 365 and 444 after. The two builds also differed in a little other work, and the later had the change that was taken out.
 The changes bound some bad cases. No build had just one of them, so each figure is of the tiles that only that change reaches.
 
 | Change | Why | Before | After |
