@@ -46,3 +46,4 @@ A branch now has no more values than rows. An aggregate's results also have esti
 
 The plans of a page are no longer most of its cost. Even with no exchange at all, the replay would take over two thirds of what it did.
 A join to the large dimension still costs by the facts or by the dimension's keys, for every tile: only labels that lie beside the facts would end that.
+A symmetric aggregate with no groups and no proven key merges all its distinct values on one worker: 2 s for 3.6 million, in 8 of 1,088 tiles on 600 workers. Each of its sums would need a shuffle by its own values.
