@@ -42,20 +42,13 @@ pub struct FragmentPlan {
     pub(crate) root: Arc<dyn Operator>,
     pub(crate) parts: usize,
     pub(crate) shared: Option<Arc<Shared>>,
-    borrows: bool,
     ends_in_reduction: bool,
 }
 
 /// For the process that has built it.
 impl From<crate::Plan> for FragmentPlan {
     fn from(plan: crate::Plan) -> FragmentPlan {
-        FragmentPlan {
-            root: plan.into_operator(),
-            parts: 0,
-            shared: None,
-            borrows: false,
-            ends_in_reduction: false,
-        }
+        FragmentPlan { root: plan.into_operator(), parts: 0, shared: None, ends_in_reduction: false }
     }
 }
 
@@ -79,7 +72,7 @@ impl FragmentPlan {
             let parts = steps.len() + DECODED_PARTS.get() - parts_before;
             let last = steps.iter().rfind(|step| !matches!(step, Step::Line(_) | Step::Project(_)));
             let ends_in_reduction = last.is_some_and(Step::is_reduction);
-            Ok(FragmentPlan { root, parts, shared: None, borrows: false, ends_in_reduction })
+            Ok(FragmentPlan { root, parts, shared: None, ends_in_reduction })
         };
         contain(|| meter::folding(decode))
     }
@@ -100,11 +93,6 @@ impl FragmentPlan {
     pub fn sharing(&self, same: Vec<bool>) -> FragmentPlan {
         let shared = same.contains(&true).then(|| Arc::new(Shared::new(same)));
         FragmentPlan { root: self.root.clone(), shared, ..*self }
-    }
-
-    /// The same plan, for a caller that heeds [`Request::borrowing`]. For any other, a borrowed join is an ordinary one.
-    pub fn borrowing(self) -> FragmentPlan {
-        FragmentPlan { borrows: true, ..self }
     }
 
     /// The batches that `open` gives must have the right types; names and nullability are put on here.
@@ -164,7 +152,6 @@ impl FragmentPlan {
             states,
             sliced: None,
             shared: self.shared.clone(),
-            borrows: self.borrows,
             memory: context.memory.clone(),
             waiting: Waiting::default(),
             line: profile.map(Profile::first_line),

@@ -35,9 +35,7 @@ pub use memory::{
 pub use operators::has_forms;
 pub use plan::{Aggregation, JoinOn, Plan};
 pub use profile::Profile;
-pub use run::{
-    Batches, Borrowing, Chunks, Open, Partitions, Pass, Request, SlicedStates, StateSource, Steps,
-};
+pub use run::{Batches, Chunks, Open, Partitions, Request, SlicedStates, StateSource, Steps};
 pub use session::session;
-pub use steps::{Blocks, Correction, Decomposition, JoinColumn, Loan, Loans, Phase, SortKey, Subtraction};
+pub use steps::{Correction, Decomposition, JoinColumn, Phase, SortKey, Subtraction};
 pub use waiting::chunk_bytes;

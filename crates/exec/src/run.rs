@@ -1,9 +1,7 @@
 //! What one run of a fragment plan is given: a way to open its inputs, and its memory.
 
-use std::any::Any;
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -16,7 +14,6 @@ use crate::memory::{QueryMemory, Share};
 use crate::profile::Line;
 use crate::shared::Shared;
 use crate::spill::SpillFile;
-use crate::steps::Loans;
 use crate::waiting::Waiting;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
@@ -32,26 +29,6 @@ pub struct Request {
     pub runtime_filters: Vec<RuntimeFilter>,
     /// One for each column, if the reader works on stored forms. Otherwise it is best served with large plain chunks.
     pub grains: Option<Vec<Grain>>,
-    /// Only a plan that [may borrow](crate::FragmentPlan::borrowing) asks for this.
-    pub borrowing: Option<(Arc<Borrowing>, Pass)>,
-}
-
-/// One run of some borrowed joins, which reads its facts in two passes.
-#[derive(Debug)]
-pub struct Borrowing {
-    pub loans: Arc<Loans>,
-    /// For whoever opens the facts.
-    pub state: OnceLock<Arc<dyn Any + Send + Sync>>,
-    /// The first pass has left some rows out.
-    pub has_rest: AtomicBool,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub enum Pass {
-    /// Any of the rows, joined already: their own columns, and then those of each loan.
-    Wide,
-    /// The others, as they are.
-    Rest,
 }
 
 /// The partitions that a run covers, for inputs that can be read a few partitions at a time.
@@ -105,8 +82,6 @@ pub(crate) struct Run {
     /// The input whose last column is not read, but has the number of each row's slice.
     pub sliced: Option<usize>,
     pub shared: Option<Arc<Shared>>,
-    /// Whether its inputs are the worker's own rows, and know of a [`Borrowing`].
-    pub borrows: bool,
     pub memory: QueryMemory,
     pub waiting: Waiting,
     /// Where the operator that is given this is profiled, if it is.

@@ -48,8 +48,6 @@ pub(crate) enum Step {
         fetch: Option<usize>,
     },
     Join(Join),
-    /// Its inputs are the plan for each [`Pass`](crate::Pass). They give the same columns.
-    Borrow(Loans),
     Aggregate(Aggregate),
     Window(Window),
     Unnest(Unnest),
@@ -82,36 +80,6 @@ pub(crate) struct Join {
     pub preserves: [Option<Preserved>; 2],
     pub may_reread: [bool; 2],
     pub output: Vec<JoinColumn>,
-}
-
-/// Joins of one scan with co-located others. Columns are known by their positions in the scans' batches.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Loans {
-    /// That input.
-    pub facts: usize,
-    pub each: Vec<Loan>,
-    /// A smaller row group is left to the joins.
-    pub group_rows_min: usize,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Loan {
-    /// The other input. Its ranges hold for the wide rows too.
-    pub lender: usize,
-    /// Of the facts, and of the lender.
-    pub keys: Vec<[usize; 2]>,
-    pub columns: Vec<usize>,
-    /// Otherwise a row that has none stays, with NULLs.
-    pub needs_partner: bool,
-    /// Without them, each bucket is one block.
-    pub blocks: Option<Blocks>,
-}
-
-/// Rows are in one block if they agree in all but the `shift` lowest bits of the key with this number, which is an integer.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Blocks {
-    pub key: usize,
-    pub shift: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -240,7 +208,7 @@ impl Step {
     pub fn inputs(&self) -> usize {
         match self {
             Step::Input { .. } | Step::Values { .. } | Step::Series(_) | Step::WorkTable { .. } => 0,
-            Step::Join(_) | Step::Borrow(_) | Step::Recursive { .. } => 2,
+            Step::Join(_) | Step::Recursive { .. } => 2,
             Step::Union { arms } => *arms,
             _ => 1,
         }

@@ -20,7 +20,6 @@
 //! Invariant: a partial is used only where computing it again would give the same states. Nothing is ever
 //! invalidated: a partial names all that its computation could read, and each query compares that with what it reads.
 
-pub mod borrowed;
 mod correction;
 mod deletions;
 mod driver;

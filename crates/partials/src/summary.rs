@@ -163,10 +163,7 @@ impl Summary {
 
     /// In Arrow's form.
     pub fn scan(&self, index: usize, slice: &Slice, runtime_filters: Vec<RuntimeFilter>) -> Chunks {
-        self.driver.open_slice(
-            Request { index, morsel: None, runtime_filters, grains: None, borrowing: None },
-            slice,
-        )
+        self.driver.open_slice(Request { index, morsel: None, runtime_filters, grains: None }, slice)
     }
 
     pub fn count(&self, counts: PartialCounts) {

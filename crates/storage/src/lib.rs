@@ -7,7 +7,6 @@
 
 mod agenda;
 mod batches;
-mod beside;
 mod bitmap_files;
 mod bloom;
 mod bucket_keys;
@@ -76,7 +75,6 @@ mod written;
 mod zone;
 
 pub use agenda::Agenda;
-pub use beside::{Beside, FIRST_BESIDE, PackedColumn, PackedMask};
 pub use changes::{CheckedLink, Difference, Excerpt, Verdict};
 pub use collect::{Intent, Versions, Vote};
 pub use contents::{Contents, Part};
@@ -94,7 +92,7 @@ pub use log::owner::Owner;
 pub use part::{PartName, StoredName};
 pub use reclaim::ScrubCursor;
 pub use reserve::Purpose;
-pub use scan::{RowGroup, Scanner, Widener};
+pub use scan::Scanner;
 pub use sealed::{Built, Crew, Download, SealLimits};
 pub use span::Span;
 pub use store::{Arrival, Shortfall, Store, Usage};

@@ -75,11 +75,6 @@ impl Part {
         self.row_range().len() as u64
     }
 
-    /// The same of its whole segment.
-    pub fn segment_rows(&self) -> u64 {
-        self.rows.into()
-    }
-
     /// How many sections of about `rows_min` or more it has room for. One is the part itself.
     pub fn section_count(&self, rows_min: u64) -> u16 {
         (u64::from(self.rows) / rows_min).min(self.groups.into()).clamp(1, SECTIONS_MAX) as u16

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use berth_exec::Memory;
@@ -41,16 +40,6 @@ pub fn open(
     gauge(registry, "berth_partials_bytes", "Memory of summaries", move || own.memory_bytes() as f64);
     let own = store.clone();
     gauge(registry, "berth_summaries_disk_bytes", "Summaries on disk", move || own.disk_bytes() as f64);
-    let [read, made, joined] = [(); 3].map(|()| store.clone());
-    gauge(registry, "berth_borrowed_read_rows", "Rows read with borrowed columns", move || {
-        read.borrowed.read_rows.load(Relaxed) as f64
-    });
-    gauge(registry, "berth_borrowed_made_rows", "Rows whose borrowed columns were made", move || {
-        made.borrowed.made_rows.load(Relaxed) as f64
-    });
-    gauge(registry, "berth_borrowed_joined_rows", "Rows that borrowed joins had to join", move || {
-        joined.borrowed.joined_rows.load(Relaxed) as f64
-    });
     store
 }
 

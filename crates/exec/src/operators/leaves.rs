@@ -68,8 +68,7 @@ impl Input {
         runtime_filters: Vec<RuntimeFilter>,
         grains: Option<Vec<Grain>>,
     ) -> ChunkStream {
-        let mut chunks =
-            (run.open)(Request { index: self.index, morsel: None, runtime_filters, grains, borrowing: None });
+        let mut chunks = (run.open)(Request { index: self.index, morsel: None, runtime_filters, grains });
         if let Some(line) = run.line.clone() {
             let is_sliced = run.sliced == Some(self.index);
             let count = move |chunk: &berth_columns::Chunk| {

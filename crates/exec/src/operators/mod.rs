@@ -20,7 +20,6 @@
 //! Invariant: a runtime filter is a hint. An input may ignore it, so the operator that made it still does its own test.
 
 mod aggregate;
-mod borrow;
 mod dictionary;
 mod fast_paths;
 mod groups;
@@ -105,9 +104,6 @@ pub(crate) fn compile(
         Step::Union { .. } => streaming::union(inputs.collect()),
         Step::Sort { order, fetch } => sort::compile(order, *fetch, input())?,
         Step::Join(step) => join::compile(step, [input(), input()], functions)?,
-        Step::Borrow(loans) => {
-            Arc::new(borrow::Borrow { loans: loans.clone().into(), wide: input(), plain: input() })
-        }
         Step::Aggregate(step) => aggregate::compile(step, input(), functions)?,
         Step::Window(step) => window::compile(step, input(), functions)?,
         Step::Unnest(step) => unnest::compile(step, input())?,

@@ -82,10 +82,6 @@ impl Plan {
         Plan::new(Step::Join(join), vec![build, probe])
     }
 
-    pub fn borrow(wide: Plan, plain: Plan, loans: steps::Loans) -> Result<Plan> {
-        Plan::new(Step::Borrow(loans), vec![wide, plain])
-    }
-
     pub fn filter(self, condition: &Expr, names: &DFSchema, kept: Vec<usize>) -> Result<Plan> {
         self.then(Step::Filter { condition: encoded(condition, names)?, kept })
     }

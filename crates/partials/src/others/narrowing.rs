@@ -58,7 +58,7 @@ pub async fn narrow(
     let grains =
         (0..scan.columns.len()).map(|column| if is_read(column) { Grain::Exact } else { Grain::Presence });
     let (morsel, grains) = (request.morsel.clone(), Some(grains.collect()));
-    let for_keys = Request { index, morsel, runtime_filters: Vec::new(), grains, borrowing: None };
+    let for_keys = Request { index, morsel, runtime_filters: Vec::new(), grains };
     let (mut keys, mut all, mut placed) = (Vec::new(), Span::NONE, bucket_key.map(|_| Vec::new()));
     for open in slices {
         let mut chunks = open(for_keys.clone());

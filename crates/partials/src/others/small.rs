@@ -39,8 +39,7 @@ pub async fn pieces(summary: &Summary, index: usize, buckets: &[Bucket]) -> Resu
             names.push(name);
             continue;
         }
-        let request =
-            Request { index, morsel: None, runtime_filters: Vec::new(), grains: None, borrowing: None };
+        let request = Request { index, morsel: None, runtime_filters: Vec::new(), grains: None };
         let (chunks, mut memory) = (summary.driver.open(request, &[bucket]), summary.driver.reserve());
         let Some(batches) = rows::collect(chunks, PIECE_ROWS_MAX, &mut memory, Ok).await? else {
             return Ok(None);

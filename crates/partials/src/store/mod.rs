@@ -16,7 +16,6 @@ mod tests;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use berth_exec::Reservation;
 use berth_types::{Bucket, Error, PartialCounts, Purges, Result, SummaryStatus, TableId};
@@ -41,8 +40,8 @@ const USUAL_RECORD_BYTES: usize = 4 << 10;
 const RECORD_BYTES_MAX: usize = 4 << 20;
 /// So that one large record cannot flush many dashboards.
 const RECORDS_MIN: usize = 16;
-/// A record with more for each microsecond that it saves leaves the last of the room for unwritten ones to the others. A first
-/// borrowing makes megabytes in a second, and would otherwise crowd out the partials of that very query.
+/// A record with more for each microsecond that it saves leaves the last of the room for unwritten ones to the others. A query's
+/// pieces of dimensions would otherwise crowd out its own partials.
 const BULKY_BYTES_A_US: usize = 4;
 const SHARDS: usize = 4;
 /// The summaries whose use is counted.
@@ -66,17 +65,6 @@ pub struct Store {
     /// For digests of rows, so that no client can aim two sets of them at one. It is a record too.
     seed: u64,
     runtime: Handle,
-    pub borrowed: BorrowedCounts,
-}
-
-/// The stored rows of the row groups that borrowed joins have met.
-#[derive(Default)]
-pub struct BorrowedCounts {
-    /// With their columns, and of those, the ones for which a lender's were made first.
-    pub read_rows: AtomicU64,
-    pub made_rows: AtomicU64,
-    /// Left to the ordinary join.
-    pub joined_rows: AtomicU64,
 }
 
 #[derive(Default)]
@@ -111,7 +99,6 @@ impl Store {
             reservation: Mutex::new(reservation),
             memory_bytes_max,
             runtime: Handle::current(),
-            borrowed: BorrowedCounts::default(),
         }
     }
 

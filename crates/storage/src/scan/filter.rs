@@ -16,7 +16,6 @@ use super::top::Top;
 use super::{WINDOW_GROUPS, Window};
 use crate::Part;
 use crate::batches::{Batches, Selected};
-use crate::beside::{Besides, FIRST_BESIDE};
 use crate::bucket_keys::BucketKeys;
 use crate::check::{Check, Passes};
 use crate::deal::Deal;
@@ -68,7 +67,6 @@ pub(super) struct Filter {
     pub picks: Vec<u32>,
     /// Of every row group that is being read.
     pub bitmaps: Bitmaps,
-    pub besides: Besides,
 }
 
 /// A row group that is being read.
@@ -87,9 +85,6 @@ impl<'a> Visit<'a> {
     pub fn drop_deleted(&mut self, bitmaps: &Bitmaps, picks: &mut Vec<u32>) {
         if let Some(deleted) = self.part.deleted.as_ref().filter(|_| self.rows() > 0) {
             deleted.filter(bitmaps, self.group.first_row as u32, &mut self.selected.rows, picks);
-        }
-        if let Some(beside) = &self.selected.columns.beside {
-            beside.filter(&mut self.selected.rows, picks);
         }
     }
 
@@ -120,7 +115,6 @@ impl Filter {
             deal: None,
             picks: Vec::new(),
             bitmaps: Bitmaps::default(),
-            besides: Besides::default(),
         };
         for range in &scan.ranges {
             let (column, zone) = (range.column, Zone::around(range));
@@ -208,8 +202,8 @@ impl Filter {
     /// Once it has all its checks.
     pub fn want(&mut self, batches: &Batches) {
         let tested = self.checks.iter().flat_map(Check::columns).chain(self.searched_column());
-        let all = tested.chain(self.deal.iter().flat_map(Deal::all_columns)).chain(batches.wanted());
-        self.wanted = Wanted::new(all.filter(|column| in_table(*column) < FIRST_BESIDE));
+        self.wanted =
+            Wanted::new(tested.chain(self.deal.iter().flat_map(Deal::all_columns)).chain(batches.wanted()));
     }
 
     /// Where the pages of the wanted columns are. A miss would otherwise wait for each in turn.
@@ -324,15 +318,6 @@ impl Filter {
         })
     }
 
-    /// By what is in memory for as long as its segment is listed.
-    #[inline]
-    pub fn may_read_group(&self, part: &Part, index: usize) -> bool {
-        let group = part.segment.group(index);
-        self.may_search(part, &group.sort_zone)
-            && !self.top.as_ref().is_some_and(|top| top.cuts_off_group(part, index))
-            && group.resident_directory().is_none_or(|it| self.may_match(it, part.groups > 1))
-    }
-
     /// Reads the row groups that are all in the cache, and returns the others.
     pub fn read_cached<'a>(
         &mut self,
@@ -346,7 +331,12 @@ impl Filter {
             let spans = self.spans.iter().filter(|_| part.groups > 1);
             self.limits.iter().chain(spans).filter_map(|(column, _)| chunks.get(*column)).for_each(prefetch);
         }
-        window.retain(|(part, index)| self.may_read_group(part, *index));
+        window.retain(|(part, index)| {
+            let group = part.segment.group(*index);
+            self.may_search(part, &group.sort_zone)
+                && !self.top.as_ref().is_some_and(|top| top.cuts_off_group(part, *index))
+                && group.resident_directory().is_none_or(|it| self.may_match(it, part.groups > 1))
+        });
 
         let locked: SmallVec<[_; WINDOW_GROUPS]> = window
             .iter()
@@ -363,9 +353,8 @@ impl Filter {
                 Some(columns) if columns.directory().is_some_and(|it| !self.may_match(it, true)) => {
                     group.slots.reads.count(DIRECTORY, self.epoch)
                 }
-                Some(mut columns) => {
+                Some(columns) => {
                     group.slots.reads.count(self.wanted.counters, self.epoch);
-                    columns.beside = self.besides.of(part.segment.serial, index);
                     visits.push(self.visit(part, group, columns))
                 }
                 None => {
@@ -419,7 +408,7 @@ impl Filter {
                 let next = left.peek().map(|it| &it.selected);
                 rows.ahead = next.map_or(Ahead::NONE, |it| check.ahead(&it.columns, &it.rows));
                 let directory = visit.group.resident_directory().or(columns.directory());
-                let chunk = directory.and_then(|directory| directory.chunks.get(check.column));
+                let chunk = directory.map(|directory| &directory.chunks[check.column]);
                 *is_exact &= !check.is_left_out(rows.len(), rows.len() * batches.wanted().len(), false)
                     && check.apply(columns, (|| visit.part.bucket(), chunk), rows, &mut self.picks);
                 self.prefetch(visit, turn + 1, batches);

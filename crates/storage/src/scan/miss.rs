@@ -260,7 +260,6 @@ impl Miss {
             None => take(&mut reader.spare_columns),
         };
 
-        columns.beside = filter.besides.of(part.segment.serial, self.group);
         let mut visit = Visit::new(part, group, columns.with_own(own), progress.rows.clone());
         let (pages, replies, counters, admission) =
             (&mut self.pages, &mut self.replies, &mut self.counters, progress.admission);

@@ -12,7 +12,6 @@ mod listing;
 mod lookup;
 mod miss;
 mod top;
-mod widening;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -29,8 +28,6 @@ use self::filter::Filter;
 use self::listing::Listing;
 use self::lookup::{Lookup, Scope, United, narrowed, rows_left};
 use self::miss::{Miss, Reader};
-use self::widening::Widening;
-pub use self::widening::{RowGroup, Widener};
 use crate::batches::Batches;
 use crate::check::Check;
 use crate::contents::Layer;
@@ -84,7 +81,6 @@ struct Reading {
     waiting: VecDeque<(Part, Miss, u64)>,
     /// The row groups of the last window that have not been begun.
     deferred: VecDeque<(Part, usize)>,
-    widening: Option<Widening>,
 }
 
 /// Those to read, of a list that scans share: counting a reference to each would be a cache miss for each.
@@ -129,7 +125,6 @@ impl Store {
                 bitmap_reads: Vec::new(),
                 waiting: VecDeque::new(),
                 deferred: VecDeque::new(),
-                widening: None,
             })
         });
         Scanner {
@@ -278,11 +273,7 @@ impl Reading {
             let waiting_bytes: u64 = self.waiting.iter().map(|(.., bytes)| bytes).sum();
             let may_go_ahead = self.waiting.len() < WAITING_GROUPS_MAX && waiting_bytes < WAITING_BYTES_MAX;
             let may_begin = self.reader.tally.bytes() <= HELD_BYTES_MAX || self.waiting.is_empty();
-            if self.has_asked_widener() {
-                let groups = ready!(self.poll_widener(context))?;
-                let window = groups.iter().map(|group| (&group.part, group.index)).collect();
-                rows_decoded += self.read_window(store, window, rows_enough)?;
-            } else if let Some(rows) = self.resume(store, None)? {
+            if let Some(rows) = self.resume(store, None)? {
                 rows_decoded += rows;
             } else if may_begin && let Some((part, group)) = self.deferred.pop_front() {
                 self.begin(store, &part, group)?;
@@ -300,8 +291,17 @@ impl Reading {
                 };
                 ready!(self.poll_bitmaps(store, &window, context))?;
                 *position = next;
-                if !self.ask_widener(&window) {
-                    rows_decoded += self.read_window(store, window, rows_enough)?;
+                window.iter().try_for_each(|(part, _)| self.filter.definitions.check_types(&part.segment))?;
+                let misses = self.filter.read_cached(window, &mut self.batches, &mut self.reader.tally)?;
+                self.settle()?;
+                for (part, group) in misses {
+                    // A chunk is given out while it is still in the processor's cache.
+                    if self.batches.is_ready(rows_enough) || self.reader.tally.bytes() > HELD_BYTES_MAX {
+                        self.deferred.push_back((part.clone(), group));
+                        continue;
+                    }
+                    self.begin(store, part, group)?;
+                    rows_decoded += (part.rows / part.groups) as usize;
                 }
             } else if self.waiting.is_empty() {
                 break;
@@ -311,24 +311,6 @@ impl Reading {
             }
         }
         Poll::Ready(Ok(()))
-    }
-
-    /// Returns about how many rows it has decoded from.
-    fn read_window(&mut self, store: &Store, window: Window, rows_enough: usize) -> Result<usize> {
-        window.iter().try_for_each(|(part, _)| self.filter.definitions.check_types(&part.segment))?;
-        let misses = self.filter.read_cached(window, &mut self.batches, &mut self.reader.tally)?;
-        self.settle()?;
-        let mut rows_decoded = 0;
-        for (part, group) in misses {
-            // A chunk is given out while it is still in the processor's cache.
-            if self.batches.is_ready(rows_enough) || self.reader.tally.bytes() > HELD_BYTES_MAX {
-                self.deferred.push_back((part.clone(), group));
-                continue;
-            }
-            self.begin(store, part, group)?;
-            rows_decoded += (part.rows / part.groups) as usize;
-        }
-        Ok(rows_decoded)
     }
 
     fn look_up(&mut self, store: &Store, buckets: &mut Buckets, context: &mut Context) -> Poll<()> {
@@ -414,8 +396,7 @@ impl Reading {
     /// Gives back what was held only for a step, or for a batch that has been taken.
     fn settle(&mut self) -> Result<()> {
         let waiting_bytes: usize = self.waiting.iter().map(|(_, miss, _)| miss.held_bytes).sum();
-        let beside_bytes: usize = self.filter.besides.0.iter().map(|(_, own)| own.bytes()).sum();
-        self.reader.tally.set(self.batches.bytes() + waiting_bytes + beside_bytes + self.reader.spare_bytes())
+        self.reader.tally.set(self.batches.bytes() + waiting_bytes + self.reader.spare_bytes())
     }
 
     /// Goes on with the oldest miss, if it has all that it asked the disk for. Returns about how many rows it has.

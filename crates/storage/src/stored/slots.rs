@@ -6,7 +6,6 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use smallvec::SmallVec;
 
 use super::reads::{BLOOMS, DIRECTORY, Reads, counter_of};
-use crate::beside::Beside;
 use crate::bloom::Bloom;
 use crate::decoded::{Decoded, in_table, is_presence};
 use crate::prefetch::prefetch;
@@ -38,7 +37,6 @@ struct Blooms(Vec<(usize, Bloom)>);
 pub(crate) struct Columns<'a> {
     cached: RwLockReadGuard<'a, Cached>,
     own: Vec<(usize, Decoded)>,
-    pub beside: Option<Arc<Beside>>,
 }
 
 /// The columns that a scan may read.
@@ -128,7 +126,6 @@ impl Columns<'_> {
         self.cached
             .column(column)
             .or_else(|| self.own.iter().find(|(own, _)| *own == column).map(|(_, own)| own))
-            .or_else(|| self.beside.as_ref()?.column(column))
     }
 
     pub fn is_cached(&self, column: usize) -> bool {
@@ -177,12 +174,12 @@ impl Slots {
     pub fn try_lock(&self, wanted: &Wanted) -> Option<Columns<'_>> {
         let cached = self.cached.try_read()?;
         wanted.columns().filter_map(|column| cached.column(column)).for_each(prefetch);
-        Some(Columns { cached, own: Vec::new(), beside: None })
+        Some(Columns { cached, own: Vec::new() })
     }
 
     /// Hold no others meanwhile.
     pub fn lock(&self) -> Columns<'_> {
-        Columns { cached: self.cached.read(), own: Vec::new(), beside: None }
+        Columns { cached: self.cached.read(), own: Vec::new() }
     }
 
     pub(super) fn lock_to_change(&self) -> RwLockWriteGuard<'_, Cached> {

@@ -12,19 +12,16 @@
 //! that others have filled. Then the whole output is dropped, and the drivers run again one at a time, with none of the
 //! query's others on this worker. They wait a while for other queries to free memory, and then the attempt fails.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use berth_columns::Chunk;
 use berth_exchange::{Buffer, Builder, Packer, Router, Rows, Selection, arrow_bytes};
-use berth_exec::{
-    Borrowing, Chunks, MEMORY_WAIT_MAX, Partitions, Pass, Request, RunContext, Shortage, Transit, chunk_bytes,
-};
+use berth_exec::{Chunks, MEMORY_WAIT_MAX, Partitions, Request, RunContext, Shortage, Transit, chunk_bytes};
 use berth_protocol::query::Division;
-use berth_storage::{Contents, Scanner};
 use berth_types::{
     Assignment, Bucket, Code, ColumnRange, Input, Output, Result, RuntimeFilter, Scan, SkewSplit, SplitBy,
 };
@@ -51,7 +48,6 @@ const _: () = assert!(MEMORY_WAIT_MAX.as_secs() == berth_scheduler::tuning::MEMO
 
 /// What an attempt's drivers share.
 pub(super) struct Drivers {
-    itself: Weak<Drivers>,
     pub attempt: Arc<Attempt>,
     pub prepared: Arc<Prepared>,
     pub inputs: Arc<[LocalInput]>,
@@ -96,9 +92,8 @@ pub(super) async fn run(
     let drivers = |_beside_others: Option<_>| {
         // Drivers that are short of memory free each table as soon as they can.
         let same = program.inputs.iter().enumerate().map(|input| _beside_others.is_some() && is_same(input));
-        let plan = prepared.plan.sharing(same.collect()).borrowing();
-        Arc::new_cyclic(|itself| Drivers {
-            itself: itself.clone(),
+        let plan = prepared.plan.sharing(same.collect());
+        Arc::new(Drivers {
             attempt: attempt.clone(),
             prepared: prepared.clone(),
             inputs: inputs.clone(),
@@ -260,23 +255,10 @@ impl Drivers {
         held.resize(builder.unbudgeted_bytes())
     }
 
-    fn scanner(
-        &self,
-        contents: Arc<[Contents]>,
-        scan: &Scan,
-        borrowing: Option<(Arc<Borrowing>, Pass)>,
-    ) -> Scanner {
-        let worker = &self.attempt.worker;
-        let Some(borrowing) = borrowing else { return worker.replicas.scan(contents, scan) };
-        let driver = self.itself.upgrade().expect("it is being used").reader();
-        let (scan, widener) = berth_partials::borrowed::scan(&worker.summaries, driver, borrowing, scan);
-        worker.replicas.scan(contents, &scan).widened_by(widener)
-    }
-
     /// With a `period`, a scan gives only its rows in that range.
     pub fn input(
         &self,
-        Request { index, runtime_filters, grains, borrowing, .. }: Request,
+        Request { index, runtime_filters, grains, .. }: Request,
         (local, period): (&LocalInput, Option<&ColumnRange>),
         assignment: &Assignment,
         is_everything: bool,
@@ -291,7 +273,7 @@ impl Drivers {
                     ..scan.clone()
                 });
                 let mut scanner =
-                    self.scanner(contents.clone(), narrowed.as_ref().unwrap_or(scan), borrowing);
+                    attempt.worker.replicas.scan(contents.clone(), narrowed.as_ref().unwrap_or(scan));
                 if let Some(wanted) = wanted {
                     scanner = scanner.only(
                         wanted.iter().filter_map(|partition| buckets.binary_search(partition).ok()).collect(),

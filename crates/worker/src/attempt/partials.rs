@@ -78,11 +78,6 @@ impl Drivers {
             berth_partials::states(store, reader.clone(), steps, decomposable, buckets, caching).boxed()
         }))
     }
-
-    /// It gives whole buckets.
-    pub(super) fn reader(self: Arc<Self>) -> Arc<dyn berth_partials::Driver> {
-        Arc::new(Reader { drivers: self, skew_split: None })
-    }
 }
 
 impl Reader {

@@ -146,11 +146,7 @@ impl Steps for Started {
     }
 
     fn states_apart(&self, open: Arc<Open>, slices: Vec<Arc<Open>>) -> SlicedStates {
-        self.states_in(
-            Run { partitions: None, shared: None, borrows: false, ..self.run.clone() },
-            open,
-            slices,
-        )
+        self.states_in(Run { partitions: None, shared: None, ..self.run.clone() }, open, slices)
     }
 
     fn merge(&self, states: Batches) -> Batches {
