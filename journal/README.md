@@ -28,7 +28,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 ## Planning and running
 
 - [Cold tiles](cold-tiles.md): what a query costs when no summary serves it.
-- [Borrowed columns](borrowed-columns.md): joined labels beside the facts, exact by one digest.
+- [Borrowed columns](borrowed-columns.md): joined labels beside the facts, exact by one digest. Since deleted.
+- [Shortcuts](shortcuts.md): what each of five gains on whole pages, and which two went.
 - [Key bitmaps](key-bitmaps.md): a large dimension as bitmaps of its keys, and why a word was too short for many workers.
 - [Proven keys](proven-keys.md): a verdict for each version that an id is unique or local, and the plans that it allows.
 - [Checked trees](checked-trees.md): the rules that a plan's tree is held to after every pass, how a guard stays marked, and the passes' switches.

@@ -1,5 +1,7 @@
 # Borrowed columns: joined labels beside the facts
 
+**They have been deleted,** since [whole pages were cheaper without them](shortcuts.md). Their last commit is 6e85a5cd.
+
 ## The problem
 
 A fifth of [Monday's](monday-workload.md) tiles join two tables of facts, mostly for a label or two of the parent. The [join](joins-of-facts.md) takes 7 to 12 ns for each row of either side,

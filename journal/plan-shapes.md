@@ -90,6 +90,8 @@ that it passes over. A small block is moved without asking jemalloc to grow it. 
 
 ## Stencils
 
+**They have been deleted,** since [they gained about 1% of a page](shortcuts.md). Their last commit is 13832dd0.
+
 A query with a template still spent two fifths of its time on being parsed, bound, lowered and lifted, only to find that template.
 
 | Option | Why it is right |

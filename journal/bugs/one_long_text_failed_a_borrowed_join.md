@@ -8,6 +8,6 @@
 
 **Fix.** Texts are shared only if they are short together. A column whose own texts take over 64 bytes a row is not made, and its row group goes to the ordinary join.
 
-**Test.** `test_one_long_text_is_left_to_the_join`.
+**Test.** `test_one_long_text_is_left_to_the_join`, until [borrowed columns were deleted](../shortcuts.md).
 
 **Cost.** None that we know.

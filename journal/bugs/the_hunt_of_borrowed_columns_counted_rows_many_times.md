@@ -10,3 +10,4 @@ Our first guess, that it depends on how many replicas make a column, was wrong.
 
 **Fix.** The counters are read once around each whole round. The limit, the seeds, the queries and the faults are as they were.
 Nine runs then gave 1.72 to 2.09, three of them crowded on two cores. Without reuse the ratio cannot pass 1.
+The test later went [with borrowed columns](../shortcuts.md).
