@@ -9,6 +9,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 ## Scheduling
 
 - [Peaks](peaks.md): Monday's peak, and workers with little memory.
+- [The collapse](collapse.md): how jobs took small workers past their memory, and what lets a long tile be in time.
 - [Herding](herding.md): choosing replicas so that queries that arrive together do not pick the same ones.
 - [Placement beside a worker that refills](refilling-workers.md): sparing an empty worker until it has its buckets.
 - [Read replicas of a large bucket](large-read-replicas.md): copying a bucket that is too large to fetch as a query needs it.
@@ -77,6 +78,10 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [What a tile costs apart from its rows](cost-of-a-tile.md): etcd and the planner, more than the workers.
 - [Costly scalars](costly-scalars.md): long numerics, digests and JSON without an allocation for each row.
 - [One executor](one-executor.md): no second engine to fall back on, what our operators gain over DataFusion's, and what was tuned since.
+- [Narrow exchanges](narrow-exchanges.md): rows that keep their stored forms in shuffles and spills.
+- [What jobs cost](cost-of-jobs.md): joins, sorts and windows that hold their rows narrow.
+- [The costliest tiles](costliest-tiles.md): groups, distinct sets and shuffles to a large dimension.
+- [Summaries at the real size](summaries-at-the-real-size.md): what each class of tile gains by them, and why little is left.
 - [Little memory](little-memory.md): where Monday's time went at its real size, and joins that go in parts.
 - [Spilling](spilling.md): states of ten times the memory limit, also with one hot key.
 - [Other schemas](other-schemas.md): fifty dashboards that the operators had not been fitted to, and what was slow.
@@ -88,6 +93,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 ## Data and commits
 
+- [The slowest of 600](slowest-of-600.md): why a feed fell behind, and rows that travel with their links.
 - [Keepers](keepers.md): one mechanism in the place of five, so that a catalog that goes back loses nothing.
 - [Rows that are merged with a loss](merged-losses.md): a bucket adopts a lost head, so that its earlier rows stay readable.
 - [Tables that a loss had created](lost-and-found.md): they may hold the only copy of earlier rows.
@@ -173,7 +179,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Runs on one host](one-host.md): 4 and 600 workers beside DuckDB and Trino, with faults, small caches and feeds, up to 0.1.0.
 - [The fleet with TLS](fleet-with-tls.md): the target on many machines, with sealed files and the present executor.
 - [The fleet](fleet.md): 600 workers with a core each, on 75 machines.
-- [Where the time goes](where-the-time-goes.md): pages and a feed on 600 workers, against the least that the hardware needs.
+- [Where the time goes](where-the-time-goes.md): pages and a feed on 600 workers, against the least that the hardware needs. And [on 24](where-the-time-goes-on-24-workers.md), with little memory.
 - [Deep](deep.md): data far larger than memory, on 60 machines.
 - [Earlier builds](earlier-builds.md): the measurements that later ones replaced, and the run on 600 separate machines.
 - [The history workload](history-workload.md): checking answers that change, on data that no reference can hold.

@@ -766,7 +766,9 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 ## Found after 0.3.0
 
 - [An error of a borrowed join quoted a value of a hidden row](a_borrowed_join_quoted_a_hidden_row.md)
+- [A query that others kept out of memory waited its 20 s twelve times](a_crowded_out_query_waits_twelve_times.md)
 - [A query began to fail once one like it had come with LIKE](a_like_spoilt_the_shape_of_a_shared_view.md)
+- [A query that was alone on a worker was told that others had the memory](a_lone_query_is_crowded_out.md)
 - [A submitted plan answered by where it was placed](a_submitted_plan_answered_by_its_placement.md)
 - [A subquery got the plan of an earlier one](a_subquery_got_the_plan_of_a_freed_one.md)
 - [Automatic snapshots filled a role's room in the catalog](automatic_snapshots_fill_a_roles_room.md)
@@ -786,11 +788,14 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [EXPLAIN, and the layout of a new table, told of hidden values](estimates_told_of_hidden_rows.md)
 - [An export hid below an object](export_hid_below_an_object.md)
 - [A moment without file descriptors failed every later backup](failures_kept_for_good.md)
+- [On 600 workers a feed fell behind without bound](feed_waits_for_the_slowest_worker.md)
 - [`berth load` stored what a feed's files did not say](feeds_in_files_changed_other_rows.md)
 - [The gate refused loads, and let wide ranges pass](gate_mistakes_loads_and_ranges.md)
+- [A giant bucket waited minutes for its read replicas, and again after each restart](giant_waits_minutes_for_its_copies.md)
 - [A graceful stop broke a reply that was finished](graceful_stop_breaks_a_finished_reply.md)
 - [A sum overflowed in rows that its join drops, and went on doing so](huge_floats_that_the_planner_had_not_seen.md)
 - [An Iceberg partition's value inside a struct was NULL](iceberg_partition_in_a_struct_was_null.md)
+- [Jobs beside dashboards overgrew small workers, and nothing finished](jobs_overgrow_small_workers.md)
 - [A label made a repeat of another load](label_passes_for_another_load.md)
 - [Labels were forgotten within their promise](labels_are_pushed_out.md)
 - [A large DELETE could never commit](large_delete_never_commits.md)
@@ -803,6 +808,8 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Listing a snapshot's tables panicked once one was purged](listing_a_snapshots_tables_panicked.md)
 - [A restore did not concern a load that had been renamed into place](load_renamed_into_place_is_skipped.md)
 - [With no fault, a commit that had lost its race got 40003](lost_race_called_unknown.md)
+- [One long text failed a borrowed join](one_long_text_failed_a_borrowed_join.md)
+- [Proofs of keys passed their group's limits, and were made again and again](proofs_passed_their_groups_limits.md)
 - [A prune left the half-written files of a killed worker](prune_left_half_written_files.md)
 - [A repeat was skipped after a refill had undone its deletes](refill_undoes_a_feeds_delete.md)
 - [A refilling worker said that it was healthy](refilling_worker_said_it_was_healthy.md)
@@ -819,6 +826,8 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A leader that had been cut off spoiled the catalog's log for good](stale_leader_spoils_the_log.md)
 - [`day IN ('2024-05-01 09:00', (SELECT min(at) ...))` dropped the literal's time](subquery_in_a_list_has_no_say_in_its_type.md)
 - [A subquery changed which row `DO NOTHING` kept, and the order of `RETURNING`](subquery_reorders_an_inserts_rows.md)
+- [The random test of borrowed columns failed by chance](the_hunt_of_borrowed_columns_counted_rows_many_times.md)
+- [The same 32 workers relayed every large broadcast](the_same_workers_relayed_every_broadcast.md)
 - [A `timestamp` and a `timestamptz` of the same digits were taken for one constant](timestamp_is_taken_for_an_instant.md)
 - [Two prunes at once left no backup](two_prunes_left_no_backup.md)
 - [A log that might not be listed counted as absent](unlisted_log_counted_as_absent.md)
