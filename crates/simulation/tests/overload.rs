@@ -170,3 +170,11 @@ fn clients_that_wait_for_their_pages_are_served_in_order() {
 fn trends_are_in_time_on_a_busy_cluster() {
     check(Load { phases: vec![(300, 0.85)], ..Load::default() }, 10..300, |it| it.trends >= 0.95);
 }
+
+/// A known bug: the backlog is no more than a few seconds' work, and nobody would wait out `wait-max`.
+#[test]
+#[should_panic(expected = "phases")]
+fn a_short_overload_loses_no_page() {
+    let load = Load { phases: vec![(10, 0.5), (10, 1.5), (40, 0.5)], ..Load::default() };
+    check(load, 0..60, |it| it.refused == 0);
+}
