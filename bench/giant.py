@@ -53,7 +53,9 @@ def read(running: Cluster, client: int, over: threading.Event, reads_s: list[flo
 
 
 def watch(running: Cluster, seconds: int, clients: int, voters: np.ndarray) -> None:
-    over, commits_s, reads_s = threading.Event(), [], []
+    commits_s: list[float] = []
+    reads_s: list[float] = []
+    over = threading.Event()
     with ThreadPoolExecutor(1 + clients) as pool:
         tasks = [pool.submit(feed, running, over, commits_s)]
         tasks += [pool.submit(read, running, client, over, reads_s) for client in range(clients)]
