@@ -53,6 +53,24 @@ def test_a_query_is_not_crowded_out_by_itself(start_cluster):
     assert outcome in ("53200", [(1,)])
 
 
+def test_one_long_text_in_a_joined_column(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings(worker="memory=256MiB cache=16MiB threads=1"))
+    layout = "bucket_by = 'account', buckets = 8, colocate_with = 'sales'"
+    query = "SELECT left(remark, 2), count(*) FROM items JOIN heads USING (account, id) GROUP BY 1 ORDER BY 1"
+    with cluster.connect() as db:
+        db.execute(f"""
+            CREATE TABLE heads (account INT, id BIGINT, remark TEXT, PRIMARY KEY (account, id)) WITH ({layout});
+            CREATE TABLE items (account INT, id BIGINT, day DATE) WITH ({layout}, partition_by = 'day');
+            INSERT INTO heads SELECT n % 1000, n, 'r' || n % 3 FROM generate_series(1, 800000) n;
+            INSERT INTO items SELECT n % 1000, n, DATE '2021-01-01' + (n / 7 + k) % 1400
+            FROM generate_series(1, 800000) n, generate_series(1, 4) k""")
+        cluster.vacuum("heads, items")
+        db.execute("UPDATE heads SET remark = repeat('r', 30000000) WHERE id = 1")
+        db.execute("SET berth.query_memory = '256MB'; SET berth.query_cache = off")
+        rows = db.execute(query).fetchall()
+    assert rows == [("r0", 1_066_664), ("r1", 1_066_664), ("r2", 1_066_668), ("rr", 4)]
+
+
 def test_a_query_that_is_kept_out_is_refused_in_time(start_cluster):
     cluster = start_cluster(workers=1, flags=settings(worker="memory=256MiB threads=2"))
     cluster.sql(NOTES.format(300_000))

@@ -13,6 +13,7 @@ import sys
 import time
 from collections import Counter
 
+import duckdb
 import pytest
 
 from cluster import ROOT, ask
@@ -21,7 +22,7 @@ sys.path.append(str(ROOT / "bench"))
 import programs
 from monday import background, driver, host, overload, score, setup, traffic
 from monday.berth import Berth
-from monday.check import Answer, check, utc
+from monday.check import Answer, check, problem, utc
 from monday.dashboards import LOOKER_KINDS
 from monday.dialects import DUCKDB, POSTGRES
 from monday.driver import Driver, Record, Sample
@@ -182,6 +183,18 @@ def test_the_check_goes_on_when_the_judge_runs_out_of_memory(oracle):
     finally:
         oracle.db.execute("RESET memory_limit")
     assert (checked.checked, checked.undecided, checked.problems) == (1, 1, [])
+    assert (checked.too_large, score.answers(checked).passes) == (1, None)
+
+
+def test_an_answer_stays_wrong_though_the_judge_has_no_memory_for_older_versions():
+    def judge(_sql, version):
+        if version < 2:
+            raise duckdb.OutOfMemoryException
+        return [(2,)]
+
+    query = background.Text("total", "SELECT 2")
+    answer = Answer(query, range(2, 3), range(MIDNIGHT, MIDNIGHT + 1), pickle.dumps([(1,)]))
+    assert problem(judge, answer).startswith("wrong")
 
 
 def test_a_run_against_a_server_that_never_answers_ends_and_fails_its_lines(oracle, monkeypatch, tmp_path):

@@ -5,6 +5,8 @@ import random
 import re
 from collections import Counter
 
+import pytest
+
 from test_summary_store import Mart
 
 CHANGES = [
@@ -49,3 +51,33 @@ def test_random_joins_under_changes(start_cluster):
             taken += kind == "JOIN" and scanned < scanned_orders(sql) / 5
             db.execute("RESET berth.join; RESET berth.join_filters")
     assert taken >= 4
+
+
+@pytest.fixture
+def mart(start_cluster):
+    with contextlib.closing(Mart(start_cluster(workers=1), "mart")) as mart:
+        mart.db.execute("SET berth.query_cache = off; SET berth.hedging = off")
+        yield mart
+
+
+@pytest.mark.parametrize("keyed", ["l", "o"])
+def test_a_dimension_spares_both_tables_the_rows_of_other_keys(mart, keyed):
+    sql = f"""SELECT tier, sum(units), sum(total) FROM lines l JOIN orders o ON o.account = l.account AND o.id = l.id
+              JOIN accounts a ON a.account = {keyed}.account
+              WHERE l.day >= '2020-02-01' AND l.day < '2020-04-01' AND channel = 'channel 1' AND tier <> 'tier 1' GROUP BY 1"""
+    rows = Counter(mart.db.execute(sql).fetchall())
+    (scan,) = (line for (line,) in mart.db.execute(f"EXPLAIN ANALYZE {sql}") if "scan mart.lines" in line)
+    assert int(re.search(r"actual (\d+) rows", scan)[1]) < 0.7 * 6000, scan
+    mart.db.execute("SET berth.optional_rules = off")
+    assert len(rows) == 2 and rows == Counter(mart.db.execute(sql).fetchall())
+
+
+def test_a_short_window_spares_most_of_the_other_table(mart):
+    sql = """SELECT sum(units), max(l.day) FROM lines l JOIN orders o USING (account, id)
+             WHERE l.day >= '2020-02-01' AND l.day < '2020-04-01' AND channel = 'channel 1' AND rep < 9"""
+    rows = mart.db.execute(sql).fetchall()
+    (scan,) = (line for (line,) in mart.db.execute(f"EXPLAIN ANALYZE {sql}") if "scan mart.orders" in line)
+    matching = mart.db.execute("SELECT count(*) FROM orders WHERE channel = 'channel 1' AND rep < 9").fetchone()[0]
+    assert 0 < int(re.search(r"actual (\d+) rows", scan)[1]) < matching / 5, scan
+    mart.db.execute("SET berth.join = shuffle; SET berth.join_filters = off")
+    assert rows == mart.db.execute(sql).fetchall()

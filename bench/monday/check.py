@@ -57,6 +57,8 @@ class Checked:
     problems: list[str]
     # Those that were begun, and had no verdict when the time was up or the judge ran out of memory.
     undecided: int = 0
+    # Those of the undecided for which it ran out of memory. With any, the answers do not pass.
+    too_large: int = 0
 
 
 def utc(second: int) -> datetime.datetime:
@@ -73,7 +75,7 @@ def problem(judge: Judge, answer: Answer) -> str | None:
 
     if any(itertools.starmap(is_that_of, itertools.product(texts, answer.versions))):
         return None
-    with contextlib.suppress(TimeoutError):
+    with contextlib.suppress(TimeoutError, duckdb.OutOfMemoryException):
         for sql, version in itertools.product(texts, range(answer.versions.start)[::-1][:STALE_VERSIONS]):
             if is_that_of(sql, version):
                 return _described(answer, f"stale: it is that of version {version}")
@@ -115,19 +117,22 @@ def check(oracle: Oracle, answers: list[Answer], for_s: float) -> Checked:
         deadline = time.monotonic() + for_s * part
         found += _sample(functools.partial(oracle.answer, deadline=deadline + GRACE_S), kinds, deadline, oracle.cores)
     oracle.db.execute(f"SET threads = {oracle.cores}")
-    undecided = sum(isinstance(it, TimeoutError) for it in found)
-    return Checked(len(answers), len(found) - undecided, [it for it in found if isinstance(it, str)], undecided)
+    undecided = sum(isinstance(it, Exception) for it in found)
+    too_large = sum(isinstance(it, duckdb.OutOfMemoryException) for it in found)
+    problems = [it for it in found if isinstance(it, str)]
+    return Checked(len(answers), len(found) - undecided, problems, undecided, too_large)
 
 
-def _sample(judge: Judge, kinds: list[list[Answer]], deadline: float, cores: int) -> list[str | TimeoutError | None]:
-    found: list[str | TimeoutError | None] = []
+def _sample(judge: Judge, kinds: list[list[Answer]], deadline: float, cores: int) -> list[str | Exception | None]:
+    found: list[str | Exception | None] = []
 
     def take(answer: Answer | None) -> None:
         if answer and time.monotonic() < deadline:
             try:
                 found.append(problem(judge, answer))
             except (TimeoutError, duckdb.OutOfMemoryException) as error:
-                found.append(TimeoutError(error))
+                # Without its frames, which hold rows.
+                found.append(error.with_traceback(None))
 
     with ThreadPoolExecutor(cores) as pool:
         list(pool.map(take, itertools.chain(*itertools.zip_longest(*kinds))))

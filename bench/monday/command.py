@@ -205,6 +205,7 @@ def _figures(oracle: Oracle, page_ms: float, stored_bytes: int, checked: Checked
         "answers": checked.answers,
         "checked": checked.checked,
         "undecided": checked.undecided,
+        "too_large": checked.too_large,
         "wrong": len(checked.problems),
     }
 
@@ -249,6 +250,7 @@ def run_timed(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Repo
                 checked.checked + run["figures"]["checked"],
                 checked.problems + run["problems"],
                 checked.undecided + run["figures"]["undecided"],
+                checked.too_large + run["figures"]["too_large"],
             )
     of_pages = score.page_verdicts(record, setup)
     verdicts = [

@@ -163,7 +163,9 @@ def own_figures(record: Record) -> dict[str, float]:
 def answers(checked: Checked) -> Verdict:
     figures = f"{len(checked.problems)} of the {checked.checked} that were checked, of {checked.answers}"
     figures += f"; {checked.undecided} undecided" * bool(checked.undecided)
-    return Verdict("wrong or stale answers", not checked.problems if checked.checked else None, figures)
+    figures += f", {checked.too_large} for lack of memory" * bool(checked.too_large)
+    is_known = checked.problems or (checked.checked and not checked.too_large)
+    return Verdict("wrong or stale answers", not checked.problems if is_known else None, figures)
 
 
 def years(page_ms: list[float]) -> Verdict:

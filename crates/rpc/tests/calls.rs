@@ -78,7 +78,8 @@ fn start(build: &str) -> (berth_rpc::Peer, tokio::task::JoinHandle<()>) {
 #[tokio::test]
 async fn replies_find_their_calls_whatever_their_size_and_order() {
     let (peer, _server) = start("a");
-    let calls = [echo(50, 0), echo(0, 9 << 20), echo(10, 5000), echo(0, 1)];
+    let calls =
+        [echo(50, 0), echo(0, 9 << 20), echo(10, 5000), echo(0, 1), echo(0, (9 << 20) + 1), echo(10, 5001)];
     let replies = futures::future::join_all(calls.iter().map(|call| peer.call(call, PATIENT))).await;
     for (call, reply) in calls.iter().zip(replies) {
         assert!(reply.unwrap() == call.bytes);

@@ -53,6 +53,60 @@ fn a_window_has_one_shape_however_its_ends_are_written() {
 }
 
 #[test]
+fn a_kept_shape_gives_all_that_a_fresh_plan_has() {
+    let options = Options { workers: 8, times: Some(Times::now()), ..Options::default() };
+    let shapes = Shapes::new(16 << 20);
+    let sql = |test: &str| {
+        format!("SELECT count(*) FROM shipments s WHERE containers > 1 AND (s.booked_on {test})")
+    };
+    plan(&sql("= '2024-01-01'"), Some(&shapes), &options);
+    for test in [
+        "IN ('2024-01-01', '2024-01-02')",
+        "NOT IN ('2024-01-01', '2024-01-02', '2024-01-03', '2024-01-04')",
+        ">= current_date - 7",
+        "<> 'today'",
+        "< now() - interval '1 hour'",
+        "<= (SELECT date_trunc('month', current_date) + (-1 || ' day')::interval)",
+        "= NULL::date",
+        "= TIMESTAMP '2024-01-01 12:00'",
+        "< '2024-01-01' OR containers = 2",
+        "< make_date(2024, 1, containers::int)",
+        "< current_date + (random() * 5)::int",
+        "< (SELECT max(booked_on) FROM shipments)",
+    ] {
+        // The second time, its own shape may be kept.
+        for _ in 0..2 {
+            let [kept, fresh] = [Some(&shapes), None].map(|shapes| plan(&sql(test), shapes, &options));
+            let all = |plan: Plan| {
+                (
+                    plan.reusable,
+                    plan.period,
+                    format!("{:?}", (&plan.reads, &plan.named, &plan.outputs)),
+                    fragments(plan),
+                )
+            };
+            assert_eq!(all(kept), all(fresh), "{test}");
+        }
+    }
+}
+
+#[test]
+fn a_kept_shape_follows_the_day() {
+    let (shapes, sql) =
+        (Shapes::new(16 << 20), "SELECT count(*) FROM shipments WHERE booked_on = current_date");
+    let on_day = |day: i64| {
+        let micros = day * 86_400_000_000;
+        let times =
+            serde_json::from_value(serde_json::json!({"transaction_us": micros, "statement_us": micros}));
+        let options = Options { times: Some(times.unwrap()), ..Options::default() };
+        let [kept, fresh] = [Some(&shapes), None].map(|shapes| fragments(plan(sql, shapes, &options)));
+        assert_eq!(kept, fresh);
+        kept
+    };
+    assert_ne!(on_day(20_000), on_day(20_001));
+}
+
+#[test]
 fn a_kept_shape_gives_the_fragments_of_a_fresh_plan() {
     let options = Options { workers: 8, times: Some(Times::now()), ..Options::default() };
     for rest in [

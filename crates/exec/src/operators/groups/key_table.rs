@@ -288,7 +288,9 @@ mod tests {
     #[test]
     fn keys_that_collide_without_the_seed_are_spread() {
         let words = vec![Vec::from_iter(1..=10_000), Vec::from_iter((1..=10_000).map(mixed))];
-        assert_eq!(hashes(0, &[&words[0], &words[1]]), [0; BLOCK_ROWS]);
+        for (first, second) in words[0].chunks(BLOCK_ROWS).zip(words[1].chunks(BLOCK_ROWS)) {
+            assert_eq!(hashes(0, &[first, second])[..first.len()], [0; BLOCK_ROWS][..first.len()]);
+        }
         let mut table = KeyTable::new(2);
         table.number(words);
         let longest_run = table.slots.split(|slot| *slot == 0).map(<[u32]>::len).max();

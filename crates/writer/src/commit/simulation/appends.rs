@@ -16,19 +16,20 @@ use crate::definition::TableSpec;
 const WATERMARK_LAG: u64 = 50;
 
 /// Every head that a worker can prove, and every head that was committed. If `SHARED`, all commits share a bucket.
+/// If `CARRIED`, segments travel with the links, and otherwise they were staged before.
 #[derive(Default)]
-pub struct Appends<const SHARED: bool = true>(
+pub struct Appends<const SHARED: bool = true, const CARRIED: bool = false>(
     BTreeSet<(WorkerId, ReplicaKey, Head)>,
     BTreeSet<(ReplicaKey, Head)>,
 );
 
-impl<const SHARED: bool> Appends<SHARED> {
+impl<const SHARED: bool, const CARRIED: bool> Appends<SHARED, CARRIED> {
     fn holds(&self, worker: WorkerId, key: ReplicaKey, head: Head) -> bool {
         head == Head::EMPTY || self.0.contains(&(worker, key, head))
     }
 }
 
-impl<const SHARED: bool> Workload for Appends<SHARED> {
+impl<const SHARED: bool, const CARRIED: bool> Workload for Appends<SHARED, CARRIED> {
     fn tables() -> Vec<TableSpec> {
         let spec = |name: &str| TableSpec {
             name: name.into(),
@@ -52,11 +53,11 @@ impl<const SHARED: bool> Workload for Appends<SHARED> {
                 key: ReplicaKey { table, bucket },
                 segments: vec![OrderedSegment { ordinal: 0, read: None }],
                 needs_steps: false,
-                unstaged: vec![StagedSegment {
+                unstaged: Vec::from_iter(CARRIED.then(|| StagedSegment {
                     key: ReplicaKey { table, bucket },
                     ordinal: 0,
                     bytes: "row".into(),
-                }],
+                })),
                 private: None,
             };
             writes.extend(buckets.iter().map(write));

@@ -66,6 +66,28 @@ fn every_head_is_in_both_of_two_zones() {
 }
 
 #[test]
+fn all_that_holds_when_segments_travel_with_the_links() {
+    let storm = Scenario { faults: 0.03, ..CALM };
+    for scenario in [
+        Scenario { moves: true, ..storm },
+        Scenario { new_disks: true, ..storm },
+        Scenario { zones: 2, ..storm },
+    ] {
+        for world in worlds::<Appends<true, true>>(scenario) {
+            assert!(world.log.len() > world.answers.len() / 2, "{:?}", world.failures());
+        }
+    }
+    for world in worlds::<Appends<true, true>>(Scenario { new_disks: true, moves: true, ..CALM }) {
+        assert_eq!(world.failures(), [] as [&Error; 0]);
+    }
+    for world in
+        worlds::<Appends<false, true>>(Scenario { faults: 0.01, moves: true, new_disks: true, ..CALM })
+    {
+        assert!(world.log.len() > world.answers.len() / 2, "{:?}", world.failures());
+    }
+}
+
+#[test]
 fn rows_that_change_lose_nothing_while_disks_are_replaced_under_commits() {
     for world in worlds::<Bank>(Scenario { new_disks: true, handicap: 10, ..CALM }).take(10) {
         world.workload.audit();
@@ -104,7 +126,7 @@ fn a_commit_waits_for_as_long_as_its_checks_get_further() {
 
 #[test]
 fn a_commit_that_links_again_sends_its_segments_only_to_those_that_may_lack_them() {
-    let mut world = World::<Appends>::new(0, CALM);
+    let mut world = World::<Appends<true, true>>::new(0, CALM);
     let (mut machine, mut actions) = world.begin_apart();
     let Action::Link { worker: refusing, .. } = actions[0] else { panic!() };
     for action in std::mem::take(&mut actions) {
