@@ -71,6 +71,17 @@ def throttle(sender, receivers, rate):
         )
 
 
+def throttle_each(senders, receivers, rate):
+    """The same, with a link for each pair."""
+    _run(*"ip link set lo gso_max_size 9000".split())
+    _run(*"tc qdisc add dev lo root handle 1: htb".split())
+    for number, (sender, receiver) in enumerate(itertools.product(senders, receivers), 1):
+        link, pair = f"1:{number}", f"match ip src {sender.host} match ip dst {receiver.host}"
+        _run(*f"tc class add dev lo parent 1: classid {link} htb rate {rate}".split())
+        _run(*f"tc qdisc add dev lo parent {link} bfifo limit 60k".split())
+        _run(*f"tc filter add dev lo parent 1: u32 {pair} flowid {link}".split())
+
+
 @contextlib.contextmanager
 def own_disk(folder, size=ROOMY):
     """Makes a folder a file system of its own, which `full_disk` can fill."""

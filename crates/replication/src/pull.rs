@@ -31,19 +31,25 @@ const AWAITED_PULLS_MAX: usize = 4;
 enum Urgency {
     /// A query or a commit waits for it.
     Awaited,
+    /// As that, for a large read replica. It may take hours, so it has turns of its own.
+    Following,
     Background,
     /// As that, for one that is to become a voter.
     Learning,
 }
 
 impl Urgency {
+    fn is_urgent(self) -> bool {
+        matches!(self, Urgency::Awaited | Urgency::Following)
+    }
+
     fn wanted(
         self,
         store: &Store,
         heads: impl IntoIterator<Item = (ReplicaKey, Head)>,
     ) -> Vec<(ReplicaKey, Head)> {
         match self {
-            Urgency::Awaited | Urgency::Background => store.lacking(heads),
+            Urgency::Awaited | Urgency::Following | Urgency::Background => store.lacking(heads),
             Urgency::Learning => store.unlearned(heads),
         }
     }
@@ -55,6 +61,7 @@ pub(crate) struct Pulls {
     /// Replicas that a pull has taken on, so that 150 queries fetch a bucket once.
     claimed: Mutex<FxHashSet<ReplicaKey>>,
     awaited: Semaphore,
+    following: Semaphore,
     /// One at a time.
     background: Semaphore,
 }
@@ -65,6 +72,7 @@ impl Default for Pulls {
             progress: Notify::new(),
             claimed: Mutex::default(),
             awaited: Semaphore::new(AWAITED_PULLS_MAX),
+            following: Semaphore::new(AWAITED_PULLS_MAX),
             background: Semaphore::new(1),
         }
     }
@@ -145,6 +153,11 @@ impl Replicas {
         self.pull(coordinator, heads, Urgency::Awaited).await
     }
 
+    /// For a read replica that no query is waiting for.
+    pub(crate) async fn follow(self: &Arc<Self>, coordinator: SocketAddr, heads: Vec<(ReplicaKey, Head)>) {
+        self.pull(Some(coordinator), heads, Urgency::Following).await
+    }
+
     /// Returns once each head is here, by whatever way, or a pull of this call's own has failed to get it.
     /// What arrives is readable, but not yet synced.
     async fn pull(
@@ -184,6 +197,7 @@ impl Pull {
         let pulls = &self.replicas.pulls;
         let _permit = match self.urgency {
             Urgency::Awaited => pulls.awaited.acquire().await,
+            Urgency::Following => pulls.following.acquire().await,
             Urgency::Background | Urgency::Learning => pulls.background.acquire().await,
         };
         let outcome =
@@ -199,7 +213,7 @@ impl Pull {
         if let Err(error) = &outcome {
             stalls.note_error(error, Instant::now());
         }
-        if self.urgency != Urgency::Awaited {
+        if !self.urgency.is_urgent() {
             let is_full = outcome.is_err_and(|error| error.code == Code::DiskFull);
             let why = if is_full { Stall::DiskFull } else { Stall::NoSource };
             stalls.note_failure(lacking.into_iter(), why, Instant::now());
@@ -209,7 +223,7 @@ impl Pull {
     async fn rounds(&self) -> Result<()> {
         let mut failed = FxHashSet::default();
         for round in 0..ROUNDS {
-            let is_hurried = round == 0 && self.urgency == Urgency::Awaited;
+            let is_hurried = round == 0 && self.urgency.is_urgent();
             if !self.round(if is_hurried { FIRST_DEADLINE } else { CALL_DEADLINE }, &mut failed).await? {
                 break;
             }
@@ -243,7 +257,7 @@ impl Pull {
         }
         // A learner may be asked to catch up before it has heard of its move.
         let is_read_replica = |current: &Current| {
-            matches!(self.urgency, Urgency::Awaited) && lacking.keys().all(|key| current.vote(*key).is_none())
+            self.urgency.is_urgent() && lacking.keys().all(|key| current.vote(*key).is_none())
         };
         let depth = if self.replicas.current.borrow().as_ref().is_some_and(is_read_replica) {
             Depth::Head

@@ -92,7 +92,7 @@ impl Replicas {
         }
         self.followed.note(&prepare);
         let heads = Vec::from_iter(replicas.iter().map(|it| (it.key, it.head)));
-        if tokio::time::timeout(ANSWER_WITHIN, self.obtain(Some(coordinator), heads.clone())).await.is_err() {
+        if tokio::time::timeout(ANSWER_WITHIN, self.follow(coordinator, heads.clone())).await.is_err() {
             return Preparation::Fetching;
         }
         if !self.store.lacking(heads).is_empty() {

@@ -53,6 +53,8 @@ pub(crate) struct Sealer {
     /// the room for the next, and together they would leave no room to copy a peer's.
     turn: Mutex<()>,
     copiers: Semaphore,
+    /// So that a large read replica's seals keep none of the worker's own waiting.
+    following_copiers: Semaphore,
     limits: SealLimits,
 }
 
@@ -76,6 +78,7 @@ impl Sealer {
             builders: Semaphore::new(builders),
             turn: Mutex::default(),
             copiers: Semaphore::new(COPIES_MAX),
+            following_copiers: Semaphore::new(COPIES_MAX),
             limits: SealLimits::within(memory_bytes / builders),
         }
     }
@@ -259,7 +262,9 @@ impl Replicas {
 
     /// Takes each from the first voter that offers it and can send it.
     async fn copy_seals(self: &Arc<Self>, manifests: &[(ReplicaKey, ManifestId)]) -> Result<()> {
-        let _permit = self.sealer.copiers.acquire().await;
+        let is_followed = manifests.iter().all(|(key, _)| self.followed.has(*key));
+        let _permit =
+            if is_followed { &self.sealer.following_copiers } else { &self.sealer.copiers }.acquire().await;
         let mut wanted: FxHashMap<_, _> = manifests.iter().copied().collect();
         let coordinator = *self.coordinator.lock();
         let (Some(cluster), Some(coordinator)) = (self.identity.cluster(), coordinator) else {
