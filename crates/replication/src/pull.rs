@@ -306,7 +306,10 @@ impl Pull {
                 (key, shortfall)
             };
             let histories = if self.urgency == Urgency::Learning { offers.clone() } else { Vec::new() };
-            let shortfalls = offers.into_iter().map(shortfall).collect();
+            let shortfalls: Vec<_> = offers.into_iter().map(shortfall).collect();
+            if self.urgency == Urgency::Following && !self.replicas.has_room_to_follow(&shortfalls) {
+                return Ok(false);
+            }
             let began = Instant::now();
             match self.replicas.transfer(&sources, peer).copy(shortfalls).await {
                 Err(error) if error.code == Code::DiskFull => return Err(error),

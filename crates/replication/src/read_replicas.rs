@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use berth_protocol::query::{FollowedReplica, Preparation, PrepareReadReplica};
 use berth_rpc::Router;
-use berth_storage::{Intent, Store, Vote};
+use berth_storage::{Intent, Shortfall, Store, Vote};
 use berth_types::ReplicaKey;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -35,6 +35,8 @@ struct Told {
     vote: Vote,
     upstream: Option<SocketAddr>,
     is_read: bool,
+    /// It is given up once the disk has less to spare.
+    spare_bytes_min: u64,
     at: Instant,
 }
 
@@ -61,11 +63,14 @@ impl Followed {
     }
 
     fn note(&self, &PrepareReadReplica { ref replicas, upstream, is_read, .. }: &PrepareReadReplica) {
+        let spare_bytes_min = replicas.iter().map(|it| it.bytes).sum::<u64>() / FREE_ONE_IN;
         for &FollowedReplica { key, head, watermark, seals, .. } in replicas {
             // Another coordinator's queries may read heads from before the seal.
             if is_read || !self.of(key).is_some_and(|told| told.is_read) {
                 let vote = Vote { head, watermark, seals };
-                self.0.lock().insert(key, Told { vote, upstream, is_read, at: Instant::now() });
+                self.0
+                    .lock()
+                    .insert(key, Told { vote, upstream, is_read, spare_bytes_min, at: Instant::now() });
             }
         }
     }
@@ -77,6 +82,18 @@ impl Replicas {
         router.on(move |prepare: PrepareReadReplica| this.clone().prepare_read_replica(prepare));
     }
 
+    /// Files count twice, since the disk's reserve grows by as much as its largest replica.
+    pub(crate) fn has_room_to_follow(&self, shortfalls: &[(ReplicaKey, Shortfall)]) -> bool {
+        let files = shortfalls.iter().flat_map(|(_, shortfall)| &shortfall.files);
+        let file_bytes: u64 = files.map(|(_, file)| u64::from(file.length)).sum();
+        let told = shortfalls.iter().filter_map(|(key, _)| self.followed.of(*key));
+        self.spare_bytes() >= 2 * file_bytes + told.map(|it| it.spare_bytes_min).max().unwrap_or(0)
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        self.store.free_bytes().saturating_sub(self.store.reserve_bytes())
+    }
+
     async fn prepare_read_replica(self: Arc<Self>, prepare: PrepareReadReplica) -> Preparation {
         let PrepareReadReplica { coordinator, ref replicas, may_fetch, .. } = prepare;
         let is_new = |key| !self.followed.has(key) && self.store.oldest_generation(key).is_none();
@@ -86,7 +103,7 @@ impl Replicas {
         let room_bytes = new_bytes.max(bytes / FREE_ONE_IN);
         if !may_fetch && new_bytes > bytes / 2
             || self.on_disk(Store::is_nearly_full).await.unwrap_or(true)
-            || self.store.free_bytes().saturating_sub(self.store.reserve_bytes()) < room_bytes
+            || self.spare_bytes() < room_bytes
         {
             return Preparation::Refused;
         }
