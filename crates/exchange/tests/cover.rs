@@ -91,7 +91,17 @@ fn a_result_keeps_its_order_through_a_spill() {
 
 #[test]
 fn a_spilled_shuffle_is_read_back_about_once_even_a_partition_at_a_time() {
-    let sender = fill(2_400_000, 100_000, &Output::Hash { by: vec![0] }, 8 << 20);
+    check_read_back(2_400_000, 100_000);
+}
+
+/// Few texts are coded, so it takes more rows to fill the same budgets.
+#[test]
+fn so_is_one_of_few_texts() {
+    check_read_back(12_000_000, 1000);
+}
+
+fn check_read_back(rows: i64, keys: i64) {
+    let sender = fill(rows, keys, &Output::Hash { by: vec![0] }, 8 << 20);
     let storage = Storage {
         budget: Box::new(Bytes(16 << 20)),
         disk: berth_exchange::SpillDisk::new(std::env::temp_dir(), u64::MAX, || u64::MAX),

@@ -366,9 +366,15 @@ fn a_large_bucket_is_split_finely_behind_any_queue_and_each_copy_keeps_to_its_st
 
 #[test]
 fn a_large_buckets_voters_are_spared_until_two_of_its_many_copies_have_failed_the_work() {
+    // Twelve are the fewest for which they are.
+    [12, 13, 20].into_iter().for_each(check_that_voters_are_spared);
+}
+
+fn check_that_voters_are_spared(copies: usize) {
     let mut case = Case::even(60, 820, 100.0);
     let voters = BTreeSet::from_iter(case.map.voters(17).iter().copied());
-    let ready: Vec<_> = (0..60).map(WorkerId).filter(|worker| !voters.contains(worker)).take(20).collect();
+    let ready: Vec<_> =
+        (0..60).map(WorkerId).filter(|worker| !voters.contains(worker)).take(copies).collect();
     case.read_replicas.insert(17, ready.clone());
     let mut readers = |avoid: &[WorkerId]| {
         let mut readers = BTreeSet::new();
@@ -384,7 +390,9 @@ fn a_large_buckets_voters_are_spared_until_two_of_its_many_copies_have_failed_th
         readers
     };
     assert_eq!(readers(&[]), BTreeSet::from_iter(ready.clone()));
-    assert_eq!(readers(&ready[..1]), BTreeSet::from_iter(ready[1..].to_vec()));
+    // One that has failed the work is not ready for it, which leaves too few of twelve.
+    let helping = voters.iter().filter(|_| copies == 12);
+    assert_eq!(readers(&ready[..1]), ready[1..].iter().chain(helping).copied().collect());
     assert_eq!(readers(&ready[..2]), voters);
 }
 
