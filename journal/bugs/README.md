@@ -748,7 +748,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Over HTTP, a limit left a cursor behind](limit_leaves_a_cursor_behind.md)
 - [REASSIGN OWNED left the recycle bin with the old owner](reassign_misses_the_bin.md)
 - [A correlated aggregate on a plain `NUMERIC` of a view got `0A000`](subquery_on_a_plain_numeric_is_refused.md)
-- [A query of a system table with a series and a correlated subquery gets `XX000`: still open](system_table_beside_a_series.md)
+- [A query of a system table with a series and a correlated subquery got `XX000`](system_table_beside_a_series.md)
 - [Any role that may create tables could supply a waiting policy's table](anybody_fills_a_waiting_policy.md)
 - [The catalog's log could fill a small etcd for good](log_fills_a_small_etcd.md)
 - [Four ways to rows that should be hidden](rights_in_old_transactions_and_restores.md)

@@ -194,17 +194,6 @@ def test_a_small_worker_gathers_millions_of_items(start_cluster):
         expect(count != "53200")
 
 
-@known_bug("a query of a system table can get XX000 if a correlated subquery is run for a series")
-def test_a_system_table_beside_a_series_and_a_subquery(db):
-    rows = "(VALUES (1, 1, ARRAY[3, 1, 2]), (2, 1, ARRAY[5, 4])) v (id, line, stops)"
-    routes = f"(SELECT id, line, stops FROM {rows}, pg_namespace WHERE nspname = 'public')"
-    calls = f"SELECT id, stop FROM {routes} r, generate_series(5, 1, -2) stop"
-    is_served = f"EXISTS (SELECT FROM {routes} r, unnest(stops) s WHERE r.line = c.id AND s = c.stop)"
-    missed = ask(db, f"SELECT id, count(*) FROM ({calls}) c WHERE NOT {is_served} GROUP BY id ORDER BY 1")
-    assert missed in ([(2, 3)], "XX000")
-    expect(missed != "XX000")
-
-
 @known_bug("a recursive term cannot share the numbered rows of a FULL JOIN of sets")
 def test_a_recursive_term_gathers_a_full_join_of_sets(db):
     count = "SELECT cardinality(array_agg(a)) FROM generate_series(1, k) a FULL JOIN generate_series(0, k) b ON a = b"

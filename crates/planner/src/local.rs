@@ -79,8 +79,13 @@ fn add_stage(
             _ => Input::Stage(add_stage(source, &source.output, columns, stages)?),
         });
     }
-    let plan =
-        Lowering::new(columns, &[], &[], true, crate::options::Summaries::Never).exactly(root, output)?;
+    let schema = |input: &Input| match input {
+        Input::Table(_) => None,
+        Input::Stage(number) => Some(stages[*number].1.plan.schema().clone()),
+    };
+    let mut lowering = Lowering::new(columns, &[], &[], true, crate::options::Summaries::Never);
+    lowering.stage_schemas = inputs.iter().map(schema).collect();
+    let plan = lowering.exactly(root, output)?;
     stages.push((root.clone(), Stage { plan, inputs }));
     Ok(stages.len() - 1)
 }

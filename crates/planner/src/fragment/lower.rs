@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use berth_exec::{Aggregation, Decomposition, JoinColumn, JoinOn, Plan};
 use berth_sql::search::round_read_by;
 use berth_types::{Decomposable, Fragment, Input};
@@ -37,6 +37,8 @@ pub struct Lowering<'a> {
     named: HashMap<Col, usize>,
     /// The recursive queries whose second term is being lowered.
     recursing: Vec<String>,
+    /// Of a query that runs in one process: for each input that is an earlier stage, which may give states too.
+    pub stage_schemas: Vec<Option<SchemaRef>>,
     pub joins_in_parts: bool,
     pub is_volatile: bool,
     pub decomposable: Vec<Decomposable>,
@@ -62,6 +64,7 @@ impl<'a> Lowering<'a> {
             next_line: 0,
             named: HashMap::new(),
             recursing: Vec::new(),
+            stage_schemas: Vec::new(),
             joins_in_parts: false,
             is_volatile: false,
             decomposable: Vec::new(),
@@ -146,6 +149,7 @@ impl<'a> Lowering<'a> {
         let plan = match self.inputs.get(index) {
             Some(Input::Exchange { from, .. }) => Plan::input(index, &self.fragments[from.index()].schema)?,
             // A query that runs in one process lists no inputs.
+            None if let Some(Some(schema)) = self.stage_schemas.get(index) => Plan::input(index, schema)?,
             Some(Input::Scan(_) | Input::Files(_)) | None => Plan::input(index, &self.schema(&columns))?,
         };
         Ok(Lowered { plan, columns })
