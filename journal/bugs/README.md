@@ -767,6 +767,8 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 - [An error of a borrowed join quoted a value of a hidden row](a_borrowed_join_quoted_a_hidden_row.md)
 - [A query that others kept out of memory waited its 20 s twelve times](a_crowded_out_query_waits_twelve_times.md)
+- [A giant's copies took every turn to fetch](a_giants_copies_took_every_turn_to_fetch.md)
+- [A giant's copy made its worker refuse all rows](a_giants_copy_filled_its_workers_disk.md)
 - [A query began to fail once one like it had come with LIKE](a_like_spoilt_the_shape_of_a_shared_view.md)
 - [A query that was alone on a worker was told that others had the memory](a_lone_query_is_crowded_out.md)
 - [A submitted plan answered by where it was placed](a_submitted_plan_answered_by_its_placement.md)
