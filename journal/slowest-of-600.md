@@ -22,6 +22,7 @@ Each column is one run of `bench/run monday fleet --with feed` on one cluster, w
 
 The steps' figures have some small commits of the queries' history among them. The last run began on cold workers, which its p95 is from: after 30 s it was 0.8 to 1.4 s.
 It had no collapse of the relays, as the second and third had, so it does not show all that the fix is for.
+[The second run](where-the-time-goes.md#the-second-run-for-031), with all other changes too, had a p95 of 0.91 s, and 0.75 s while 40 workers were cut off.
 
 ## The cause
 
@@ -51,9 +52,9 @@ The workers with the most rows get their messages first, so that the giant's loo
 
 ## What is left
 
-The floor is about 50 ms: 3 MB from the client, three round trips of 2 ms, and the giant's lookups. A commit takes 450 ms alone, and 630 beside pages.
+The floor is about 50 ms: 3 MB from the client, three round trips of 2 ms, and the giant's lookups. Beside pages a commit took 630 ms on that cluster, and 410 on the second.
 
-- **The `COPY`s are half of it.** They are 13 round trips to the client, and six reads of the version, at 10 to 20 ms each. A `REVOKE` binds the next statement, so each must read.
+- **The `COPY`s are a third to a half of it.** They are 13 round trips to the client, and six reads of the version, at 10 to 20 ms each. A `REVOKE` binds the next statement, so each must read.
 - **A commit sends 20 MB for 3 MB of rows.** Its 17,000 segments have two rows each, and about 400 bytes, most of them the summary. To encode them takes 170 ms of the coordinator's CPU.
   [One segment for each worker](cost-of-a-commit.md#what-is-left) would end both, and needs another stored format.
 - Two silent machines in different zones stop every commit, since some bucket has a voter on each. That took up to 11 s while relays were flooded.

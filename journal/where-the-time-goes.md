@@ -1,5 +1,7 @@
 # Where the time goes
 
+The newest figures are those of [the second run for 0.3.1](#the-second-run-for-031).
+
 ## The question
 
 On 600 workers with a core each, under Monday's pages and feed, how far is a page from the least time that the hardware needs, and where is the rest spent?
@@ -145,7 +147,7 @@ The feed does not fall behind with 12 or 33 workers on one host, and an exchange
 
 ## The first run for 0.3.1
 
-The layout was the same, with seed 4111. The build was 0.3.1 before its work on speed, with the logs of commits and `berth_call_bytes_total`. **Each figure is one run.** Of 217 answers that were checked none was wrong, and 3 more were undecided.
+The layout was the same, with seed 4111. The build was 0.3.1 before its work on speed, with the logs of commits and `berth_call_bytes_total`. **Each figure is one run.** Of 217 answers that were checked, probes among them, none was wrong, and 3 more were undecided.
 The hosts stole 9% of the workers' time, and about half of one coordinator's.
 
 | Seconds from the first page | 0 to 60 | 60 to 150 | 150 to 240 | 240 to 330 | 330 to 420, with the peak |
@@ -168,3 +170,81 @@ The hosts stole 9% of the workers' time, and about half of one coordinator's.
 | Key bitmaps of 4 MB, broadcast to about 500 workers | 15% | 3% | 7 | 1,963 |
 
 **The load took 310 s with its seals, where it took 638.** Thirteen of the workers' machines made the rows, and each sent its part in one transaction. Two coordinators had finished theirs after 180 s, and the starved one after 280.
+
+## The second run for 0.3.1
+
+The build was a1ef2755, with all the work on speed, on a new cluster of the same layout, and the seed 4112. A slightly earlier build loaded it, in 236 s, and the giant's copies came meanwhile.
+All workers and coordinators were then restarted, and the pages began 30 s later: so caches and summaries were cold, and the copies and the kernel's cache were there.
+
+`bench/run monday fleet --url URLS --with feed --warm-up 300 --duration 300`, where the benchmark's own times are 600 and 1,800 s. Each half has a peak of 24 pages a second.
+**Each column is one run, and their seeds and hosts differ:** this one's stole half as much, and starved no coordinator. The gains of single changes were not measured here.
+
+| | The first run's last 120 s | The first minute | **The last 300 s** | All 600 s | Must; aim |
+|---|---|---|---|---|---|
+| Pages that failed | 457 of 1,601 | 0 of 726 | **0 of 3,953** | 0 of 7,911 | under 1%; none |
+| Within 3 s | 43% | 97.2% | **99.1%** | 99.0% | 90%; 99% |
+| A page: typical; slowest 1% | 17 s; failed | 0.40 s; 6.2 s | **0.31 s; 2.9 s** | 0.30 s; 3.1 s | |
+| Typical page over the limit of 7 ms | | | 44 times | | |
+| A commit is late by: typical; p95 | given up | 0.47 s; 1.28 s | **0.42 s; 0.91 s** | 0.42 s; 0.91 s | p95 2 s; 0.5 s |
+| Workers' cores in use | 193 | | 121 | | |
+| MB that workers send for a page | 640 | | **120** | | |
+
+**The musts hold, and the aim for commits does not.** Of 53,438 answers, 104 tiles and all 548 probes were checked, and none was wrong.
+
+| ms of a tile: typical; slowest 1% | The first run, 247 tiles | The second, 1,101 |
+|---|---|---|
+| In all | 769; 38,557 | **130; 1,889** |
+| Planning | 14; 8 | 12; 18 |
+| Waiting for admission | 291; 6,201 | 0; 3 |
+| Version and placement | 40; 1,929 | 18; 314 |
+| Until half of a stage's workers had finished | 112; 17,625 | 23; 542 |
+| From half to 90% | 111; 4,972 | 10; 310 |
+| **From 90% to the last** | 196; 7,804 | **63; 683** |
+| Between stages, and the result | 5; 18 | 3; 17 |
+| A typical tile's attempts up to the 90%: computing; waiting on the worker; in messages | 7%; 34%; 60% | 13%; 14%; 74% |
+| A mean tile: the workers' CPU; the attempts that it waits for | 1,279; 321 | 884; 217 |
+
+| Of the workers' machines' time | | |
+|---|---|---|
+| Computing | 21% | 18% |
+| The kernel and the tunnels; MB/s sent | 18%; 8,590 | 8%; 1,570 |
+| Waiting for a disk | 0.1% | 0.1% |
+| Stolen; idle | 9%; 52% | 4%; **70%** |
+| The median worker is busy; the busiest | 25%; 62% | 18%; 55% |
+| The most that one worker sends, MB/s | up to 460 in the peak | 28 over the whole time |
+| Hedges; retries, a second | 2,420; 1,060 | 253; 48 |
+| Coordinators' machines are idle | 59% | 68% |
+
+| Why the last was last, by share of all tails | | |
+|---|---|---|
+| It waited on its worker | 27% | 45% |
+| More rows | 15% | 38% |
+| A hedge or a retry | 52% | 11% |
+| Its messages were slow | 7% | 7% |
+| The largest share of any one worker | 8% | 9% |
+
+### With faults
+
+The same command again on that cluster, with 300 s and 150 s, so most of its pages had been seen before. Figures are of what was due while each fault lasted.
+**No page or commit failed.** Of 39,990 answers, 99 tiles and all 402 probes were checked. None was wrong, and one more was undecided.
+
+| | Pages | Within 3 s | p95; slowest | A commit's p95; latest |
+|---|---|---|---|---|
+| Before the faults | 749 | 99.9% | 1.2 s; 3.3 s | 0.52 s; 1.0 s |
+| A coordinator is killed for 30 s, half of which is a peak | 537 | 98.9% | 1.8 s; 4.5 s | **2.7 s;** 3.0 s |
+| A machine's eight workers are killed for 30 s, with a voter of the giant | 369 | 98.6% | 1.7 s; 7.9 s | 1.8 s; 2.5 s |
+| The next 90 s. That voter came back on an empty disk, and was full within 40 s | 1,285 | 98.6% | 1.8 s; 6.1 s | 0.71 s; 1.0 s |
+| 40 workers of one zone, with a voter of the giant, are cut off for 60 s from the start of a peak | 888 | 99.0% | 1.5 s; 5.3 s | 0.75 s; 1.0 s |
+| All 450 s | 5,929 | 99.0% | 1.5 s; 7.9 s | 0.84 s; 3.0 s |
+
+### What stands in the way now
+
+1. **A page takes 9.5 s of CPU, which is 29 times its floor.** Half of the tiles' CPU is in those for which no summary was kept yet, and 15% in shuffled facts. After ten minutes a third of the rows that could have one were still read.
+2. **Half of a typical tile is its tail,** on a cluster that is 70% idle. The last attempt mostly waited on its worker, or had more rows. Three of the six workers that were most often last shared one machine.
+3. **Three quarters of a typical attempt pass outside its worker.** We have not divided that between the coordinator, which starts 200 attempts for a tile, and the tunnels.
+4. **A page still sends 120 MB.** Two thirds of the exchanges, as Arrow, are facts on their way to `consignees`. Broadcasts of bitmaps are now 3%. The giant's copies take 130 MB/s to follow the feed, half of it in lists of links.
+5. **A commit takes 410 ms of its second** ([its steps](slowest-of-600.md#what-is-left)). With two coordinators for a peak's pages it took over a second, mostly in its `COPY`s, and the feed was 3 s late. A coordinator that is short of CPU would still hold a feed back.
+6. **The first seconds are slow.** The first page's tiles took 9 to 12 s, and one symmetric aggregate 51 s. We did not find out why. Coordinators counted about half of their read replicas as ready at once, and the rest within a minute.
+7. **The copies take 200 of the workers' 290 GB.** Two machines had four each, and used over 90% of their memory with the kernel's cache. One of those had syncs of up to 4 s.
+
+Not run: jobs and analysts, the benchmark's full 40 minutes, other seeds, higher rates, and a start at which the copies are yet to be made.
