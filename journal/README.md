@@ -30,6 +30,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 - [Cold tiles](cold-tiles.md): what a query costs when no summary serves it.
 - [Borrowed columns](borrowed-columns.md): joined labels beside the facts, exact by one digest. Since deleted.
+- [What the work on speed cost](cost-of-the-work-on-speed.md): other benchmarks' queries beside 0.3.0's.
 - [Shortcuts](shortcuts.md): what each of five gains on whole pages, and which two went.
 - [Key bitmaps](key-bitmaps.md): a large dimension as bitmaps of its keys, and why a word was too short for many workers.
 - [Proven keys](proven-keys.md): a verdict for each version that an id is unique or local, and the plans that it allows.
