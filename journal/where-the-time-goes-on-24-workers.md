@@ -35,3 +35,56 @@ Seed 4101, on 32 cores of a Xeon. Compilers ran beside it and took part of the w
 
 No worker had over 15% of the tail. So it is neither the network nor one machine: attempts wait on workers that are busy with other work, and the slowest are run again.
 The work goes first to what makes that a collapse, and then to what each row costs.
+
+## After: 2a0210af
+
+It has [the end of the collapse](collapse.md), [narrow exchanges](narrow-exchanges.md), [cheaper jobs](cost-of-jobs.md) and [no borrowed columns](shortcuts.md).
+Seed 4177, on 32 cores of an AMD EPYC with nothing else running. So the seed, the host and the rate all differ from those above. The runs are shortened as in the command, and have no restart of all workers.
+
+| Pages a second | 6 | 6, again | 12 |
+|---|---|---|---|
+| Pages that failed | **0 of 767** | **0 of 767** | 592 of 1,659 |
+| Within 3 s | 98.7% | 99.0% | **48.5%** |
+| A page, s: typical; slowest 1% | 0.18; 4.2 | 0.16; 3.0 | 4.1; infinite |
+| Typical page over the limit | 36 times | 32 times | 820 times |
+| Trends, s: p95, where 3 passes; p99 | **3.98**; 8.3 | **3.97**; 6.2 | infinite |
+| The slowest job, s; commits' p95 | 29; 0.34 | no verdict | 160; 0.33 |
+| Answers wrong, of those checked; undecided | 0 of 399; 13 | **not checked** | 0 of 260; 19 |
+| Workers' cores in use, of 24 | 16.9 | 17.0 | 21.4 |
+
+Our own time limit ended the second run before its check. In each run at 6, one statement that was no tile got `53200`. At 12, nearly all errors were the gate's `53000`.
+
+| ms of a tile: typical; slowest 1% | 6 | 6, again | 12 |
+|---|---|---|---|
+| In all | 78; 3,010 | 73; 3,441 | 539; 12,261 |
+| Planning | 6; 20 | 7; 18 | 10; 16 |
+| Waiting for admission | 1; 0 | 1; 431 | 122; 257 |
+| Version and placement | 8; 328 | 7; 100 | 25; 4 |
+| Until half of a stage's workers had finished | 24; 971 | 25; 1,376 | 82; 957 |
+| From half to 90% | 20; 530 | 19; 827 | 121; 3,124 |
+| From 90% to the last | 18; 1,159 | 14; 687 | 177; **7,901** |
+| Workers' CPU | 94; 3,855 | 96; 3,916 | 154; 2,477 |
+| A typical tile's attempts up to the 90%: computing; waiting on the worker; in messages | 22%; 70%; 8% | 21%; 73%; 6% | 11%; 86%; 3% |
+| The slowest 1% were last for: more rows; a wait on the worker; a retry or a hedge | 70%; 30%; 0% | 14%; 80%; 0% | 83%; 17%; 0% |
+| **The share of all tails of the same four workers** | **85%** | **84%** | **91%** |
+
+Beside fc8dd05a (0.3.0) on that host, in turn, each on rows that it had loaded. The three benchmarks of a column ran side by side on cores of their own.
+
+| | fc8dd05a | 2a0210af | Each pair | Wanted |
+|---|---|---|---|---|
+| `monday --singly --pages 100`: CPU ms a page | 2,090, 1,899, 1,935 | 1,700, 1,675, 1,595 | 0.81, 0.88, 0.82 | **0.7: missed** |
+| The same: CPU ms a commit | 778, 648, 645 | 667, 922, 774 | 0.86, **1.42, 1.20** | |
+| Jobs at a quarter of the size, with the feed and 0.2 pages a second: workers' cores with little memory | 3.77, 3.34, 3.17 | 1.61, 1.34, 1.40 | 0.43, 0.40, 0.44 | |
+| With plenty | 1.92, 1.74, 1.73 | 1.23, 1.05, 1.07 | 0.64, 0.60, 0.62 | |
+| Little over plenty | 1.96, 1.92, 1.83 | 1.31, 1.28, 1.31 | | 1.6: met |
+
+A commit's figure is the mean of about a dozen, with whatever seals fall into them. We did not look into its rise.
+
+## What stands in the way
+
+1. **Four workers are nearly all of the tail.** We take three of them for the giant bucket's voters, and did not check that. It has an eighth of the rows on an eighth of the cores, so it gets no read replicas, but those workers have their other buckets too.
+   At 12 a second the gate refuses a third of the pages while 2.6 cores idle. Spreading that work comes first.
+2. **A page still takes 18 times its limit in CPU,** and twice the 850 ms that the peak allows. Of the sixth that was gained, over half is probably the deletion of borrowed columns, which gave a tenth with another seed. The rest is flat: scans are a third of the workers' time,
+   [facts are still shuffled to the large dimension](costliest-tiles.md), a join of facts takes 9 to 12 ns a row, and [summaries gain little for windows under 200 days](summaries-at-the-real-size.md).
+3. **Six pages a second, with jobs and analysts, take 17 of 24 cores.** So a trend of 4 s of CPU waits for most of its time, and misses its line.
+4. **`quick` at 12 a second still loses up to 2.5% of its pages,** where under 1% is wanted: [a short overload sheds its backlog](collapse.md#what-still-stands-in-the-way). That was measured only on a busy host.
