@@ -80,6 +80,16 @@ Beside fc8dd05a (0.3.0) on that host, in turn, each on rows that it had loaded. 
 
 A commit's figure is the mean of about a dozen, with whatever seals fall into them. We did not look into its rise.
 
+**`quick` at 12 pages a second** passed every line that was run, with three seeds. That is 9b0bc6b3 at full length, with the feed, jobs, analysts and faults, side by side on a quiet Xeon. There was no restart of all workers, and no run of twice the years.
+
+| Seed | 931 | 4181 | 4182 |
+|---|---|---|---|
+| Pages that failed | 0 of 3,969 | 0 of 3,910 | 0 of 3,936 |
+| Within 3 s; p95 | 98.1%; 1.10 s | 98.4%; 1.08 s | 100%; 0.28 s |
+| Answers wrong, of those checked | 0 of 814 | 0 of 768 | 0 of 787 |
+
+With seed 931, fc8dd05a had lost 196 pages on another quiet host. An earlier build of this work lost 98 on a busy one, since [a short overload sheds its backlog](collapse.md#what-still-stands-in-the-way). 24 a second was not run.
+
 ## What stands in the way
 
 1. **Four workers are nearly all of the tail.** We take three of them for the giant bucket's voters, and did not check that. It has an eighth of the rows on an eighth of the cores, so it gets no read replicas, but those workers have their other buckets too.
@@ -87,4 +97,3 @@ A commit's figure is the mean of about a dozen, with whatever seals fall into th
 2. **A page still takes 18 times its limit in CPU,** and twice the 850 ms that the peak allows. Of the sixth that was gained, over half is probably the deletion of borrowed columns, which gave a tenth with another seed. The rest is flat: scans are a third of the workers' time,
    [facts are still shuffled to the large dimension](costliest-tiles.md), a join of facts takes 9 to 12 ns a row, and [summaries gain little for windows under 200 days](summaries-at-the-real-size.md).
 3. **Six pages a second, with jobs and analysts, take 17 of 24 cores.** So a trend of 4 s of CPU waits for most of its time, and misses its line.
-4. **`quick` at 12 a second still loses up to 2.5% of its pages,** where under 1% is wanted: [a short overload sheds its backlog](collapse.md#what-still-stands-in-the-way). That was measured only on a busy host.
